@@ -85,9 +85,9 @@ test: build
 # Only the real previous release shows that it can read what this tree writes before an upgrade is finalized.
 rollback: build
 	export SKERRY_TEST_BINARY=$$BUILD_DIRECTORY/skerry
-	git archive --prefix=release/ 071869f | tar -x -C "$$BUILD_DIRECTORY"
+	git archive --prefix=release/ 8726206 | tar -x -C "$$BUILD_DIRECTORY"
 	CGO_ENABLED=0 go -C "$$BUILD_DIRECTORY/release" build -buildvcs=false ./cmd/skerry
-	go test ./test/compatibility -run '^TestRollbackToTheVersion3Release$$' -version3-binary "$$BUILD_DIRECTORY/release/skerry"
+	go test ./test/compatibility -run Version4Release -version4-binary "$$BUILD_DIRECTORY/release/skerry"
 
 # The omitted packages of test/ run their servers as processes without the race detector.
 race: build

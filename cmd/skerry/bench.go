@@ -149,7 +149,7 @@ func (c *benchRunCommand) resolveTarget(ctx context.Context, options *bench.Opti
 	return err
 }
 
-// fetchLayout returns the initial layout if the cluster reports none, as the first release does.
+// fetchLayout returns the initial layout if the cluster reports none.
 func (c *benchRunCommand) fetchLayout(ctx context.Context, cluster *config.Config) *topology.Topology {
 	const timeout = 5 * time.Second
 	flags := adminFlags{configFlag: configFlag{Config: c.Config}, Timeout: timeout}

@@ -9,7 +9,6 @@ import (
 	"skerry/internal/cli/report"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/config"
-	"skerry/internal/format"
 )
 
 const (
@@ -56,7 +55,7 @@ func (f clusterFlags) createCluster(file config.File, options launch.CreateOptio
 	if f.Parity != nil && *f.Parity < 1 {
 		return nil, fmt.Errorf("--parity %d is invalid: the nearest valid parity is 1", *f.Parity)
 	}
-	file.RequireEncryption = f.Encryption && format.Newest >= format.Version2
+	file.RequireEncryption = f.Encryption
 	if getOrDefault(f.BasePort, config.DefaultS3Port) == 0 {
 		return nil, errZeroPort
 	}

@@ -7,7 +7,6 @@ import (
 
 	"skerry/internal/api/admin"
 	"skerry/internal/config"
-	"skerry/internal/format"
 )
 
 type secretCommand struct {
@@ -76,15 +75,8 @@ func (c *secretRotateCommand) Run(ctx context.Context) error {
 		}
 		return c.printEdit("Then give the new root key to its clients, and run `skerry secret retire`.")
 	}
-	status, err := sendRequest(ctx, c.adminFlags, getUpgradeStatus)
-	if err != nil {
-		return err
-	}
-	if status.FormatVersion < format.Version2 {
-		return fmt.Errorf("format version %d cannot rotate the %s: %w", status.FormatVersion, c.Secret, format.ErrNotFinalized)
-	}
 	if c.Secret == "encryption-key" {
-		return c.rotateEncryptionKey(status.FormatVersion)
+		return c.rotateEncryptionKey()
 	}
 	if err := config.EditSecrets(c.Config, (*config.Secrets).RotateClusterSecret); err != nil {
 		return err
@@ -92,14 +84,11 @@ func (c *secretRotateCommand) Run(ctx context.Context) error {
 	return c.printEdit("Then run `skerry secret retire`.")
 }
 
-func (c *secretRotateCommand) rotateEncryptionKey(version format.Version) error {
+func (c *secretRotateCommand) rotateEncryptionKey() error {
 	lastStep := "Then run `skerry secret retire`."
 	err := config.EditSecrets(c.Config, func(secrets *config.Secrets) error {
 		if secrets.EncryptionKey == "" {
 			lastStep = "Disks that are replaced from then on are encrypted."
-		} else if version < format.Version3 {
-			return fmt.Errorf("at format version %d the disks would keep their data keys, which the previous encryption key may have revealed: %w",
-				version, format.ErrNotFinalized)
 		}
 		return secrets.RotateEncryptionKey()
 	})

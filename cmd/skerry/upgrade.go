@@ -11,6 +11,7 @@ import (
 type upgradeCommand struct {
 	Status   upgradeStatusCommand   `cmd:"" default:"withargs" help:"Show each server's versions and the next step (the default)."`
 	Finalize upgradeFinalizeCommand `cmd:"" help:"Raise the cluster's format version. Afterwards a rollback is impossible."`
+	Migrate  upgradeMigrateCommand  `cmd:"" help:"Raise this machine's disks of a stopped cluster from format version 1, 2 or 3 to 4."`
 }
 
 func getUpgradeStatus(ctx context.Context, s *session) (admin.UpgradeStatus, error) {

@@ -69,7 +69,7 @@ func (f *File) Generate(baseDirectory string) (*Config, error) {
 		return nil, err
 	}
 	// With no more servers than a set has disks, each set is on all of them.
-	if len(servers) > topology.MaxSetSize && f.InitialFormatVersion >= int(format.Version2) {
+	if len(servers) > topology.MaxSetSize {
 		var racks []string
 		for _, server := range servers {
 			racks = append(racks, server.Rack)

@@ -2,7 +2,6 @@ package extent
 
 import (
 	"math"
-	"slices"
 
 	"skerry/internal/base/erasure"
 	"skerry/internal/base/wire"
@@ -17,15 +16,10 @@ const (
 )
 
 // AppendExtents appends the encoding of extents: at most 14 bytes for each extent
-// that has the DataID and the Coding of its predecessor. The encoding is that of format.Version1
-// unless an extent was written at a later version.
+// that has the DataID and the Coding of its predecessor.
 func AppendExtents(b []byte, extents []Extent) []byte {
-	codec := ListCodec{hasCodings: slices.ContainsFunc(extents, func(e Extent) bool { return e.Code != CodeVersion1 })}
-	if codec.hasCodings {
-		b = append(b, listWithCodings)
-	} else {
-		b = append(b, listWithoutCodings)
-	}
+	codec := NewListCodec()
+	b = append(b, listWithCodings)
 	b = wire.AppendInt(b, len(extents))
 	for _, e := range extents {
 		b = codec.AppendExtent(b, e)
@@ -85,10 +79,10 @@ func (c *ListCodec) AppendExtent(b []byte, e Extent) []byte {
 		id = id[len(DataID{}):]
 		sizeAndFlags |= repeatsDataID
 	}
-	if c.hasCodings && e.Coding == c.previous.Coding {
+	if e.Coding == c.previous.Coding {
 		sizeAndFlags |= repeatsCoding
 	}
-	if c.hasCodings && e.StartsGroup {
+	if e.StartsGroup {
 		sizeAndFlags |= startsGroup
 	}
 	b = wire.AppendUvarint(b, sizeAndFlags)

@@ -75,7 +75,7 @@ type Extent struct {
 }
 
 // ResolveSet returns the set that stores e. initialSet is that of its key in the cluster's first
-// layout: slots move only once format.Version1 is no longer written.
+// layout: no slot moved while format.Version1 was written.
 func (e Extent) ResolveSet(initialSet int) int {
 	if e.Code == CodeVersion1 {
 		return initialSet

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 )
 
 // Gate holds the cluster's active format version on one server. Code that encodes a value for
@@ -13,16 +12,12 @@ import (
 // Once any server's Gate returns a version, every disk in service in the cluster has at least that
 // format version. The Gates of other servers may still return the previous one for a moment, so a
 // reader accepts every encoding regardless of its own Gate. A Gate is safe for concurrent use.
-type Gate struct {
-	version  atomic.Uint32
-	raisedAt atomic.Pointer[time.Time] // nil at the initial version
-}
+type Gate struct{ version atomic.Uint32 }
 
 // NewGate returns a Gate at version.
 func NewGate(version Version) *Gate {
 	gate := &Gate{}
 	gate.Raise(version)
-	gate.raisedAt.Store(nil)
 	return gate
 }
 
@@ -36,22 +31,10 @@ func (g *Gate) Raise(version Version) {
 	}
 	for {
 		current := g.version.Load()
-		if current >= uint32(version) {
-			return
-		}
-		g.raisedAt.Store(new(time.Now()))
-		if g.version.CompareAndSwap(current, uint32(version)) {
+		if current >= uint32(version) || g.version.CompareAndSwap(current, uint32(version)) {
 			return
 		}
 	}
-}
-
-// GetRaiseAge returns for how long this server has known the active version, unless that is the cluster's initial one.
-func (g *Gate) GetRaiseAge() (age time.Duration, isRaised bool) {
-	if raisedAt := g.raisedAt.Load(); raisedAt != nil {
-		return time.Since(*raisedAt), true
-	}
-	return 0, false
 }
 
 // ErrNotFinalized means that a feature needs a later format version than the cluster's.

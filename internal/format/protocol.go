@@ -8,15 +8,13 @@ import "fmt"
 type Protocol uint32
 
 const (
-	// Protocol4 is the version of the release that introduced format Version2.
-	Protocol4 Protocol = 4
-	// Protocol5 is the newest version of the releases whose Newest is Version4.
+	// Protocol5 is the newest version of the release that introduced Version4.
 	Protocol5 Protocol = 5
 	// Protocol6 is the current version. docs/wire-format.md lists its changes. Every peer has it once the Gate is at Version5.
 	Protocol6 Protocol = 6
 
 	// OldestProtocol and NewestProtocol bound the versions that this binary supports.
-	OldestProtocol = Protocol4
+	OldestProtocol = Protocol5
 	NewestProtocol = Protocol6
 )
 

@@ -6,8 +6,8 @@ import (
 	"fmt"
 )
 
-// Version is a cluster format version. It gates every stored encoding: a server reads
-// all versions up to Newest, and writes only the encodings of its cluster's version.
+// Version is a cluster format version. It gates every stored encoding: a server reads all versions from
+// Oldest to Newest, and writes only the encodings of its cluster's version, which is at least OldestWritable.
 type Version uint32
 
 const (
@@ -24,8 +24,11 @@ const (
 	// Version5 is unreleased, so its encodings may still change. docs/upgrading.md lists them.
 	Version5 Version = 5
 
-	// Oldest is the lowest version that this binary supports.
+	// Oldest is the lowest version that this binary reads.
 	Oldest = Version1
+	// OldestWritable is the lowest version at which this binary operates. A server opens no disk and
+	// connects to no peer until its configuration, a disk or that peer shows that the cluster has reached it.
+	OldestWritable = Version4
 	// Newest is the version of a new cluster, and the result of finalizing an upgrade.
 	Newest = Version5
 )
@@ -33,7 +36,11 @@ const (
 // ErrUnsupported means that a format version is outside the range from Oldest to Newest.
 var ErrUnsupported = errors.New("unsupported format version")
 
-// CheckSupported returns ErrUnsupported unless this binary reads and writes v.
+// ErrNotMigrated means that the cluster is not known to have reached OldestWritable.
+var ErrNotMigrated = fmt.Errorf("this release needs a cluster at format version %d or later: "+
+	"stop all servers and run `skerry upgrade migrate` on each host, or finalize the upgrade to commit 8726206 first", OldestWritable)
+
+// CheckSupported returns ErrUnsupported unless this binary reads v.
 func (v Version) CheckSupported() error {
 	if v < Oldest || v > Newest {
 		return fmt.Errorf("%w %d: this release supports %d to %d", ErrUnsupported, v, Oldest, Newest)
@@ -59,7 +66,7 @@ func (v Versions) Merge(other Versions) Versions {
 // Includes reports whether each field of v is at least that of other.
 func (v Versions) Includes(other Versions) bool { return v.Merge(other) == v }
 
-// Validate returns an error unless this binary can operate at v.
+// Validate returns an error unless this binary can read a disk with v.
 func (v Versions) Validate() error {
 	if v.Cluster > v.Disk {
 		return fmt.Errorf("cluster format version=%d exceeds disk format version=%d", v.Cluster, v.Disk)

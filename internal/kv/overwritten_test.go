@@ -13,7 +13,7 @@ import (
 )
 
 func TestOnlyARevisionWhoseSuccessorIsAnOverwriteIsReportedAsOverwritten(t *testing.T) {
-	for _, version := range []format.Version{format.Version3, format.Version4} {
+	for _, version := range []format.Version{format.OldestWritable, format.Newest} {
 		virtualtime.Test(t, func(t *testing.T) {
 			records, key := testnode.Start(t, testnode.Options{ServerCount: 4, FormatVersion: version}).Nodes[0].Records, record.Key{Name: "Key"}
 			// write returns the condition of a swap of the resulting revision.
@@ -32,13 +32,13 @@ func TestOnlyARevisionWhoseSuccessorIsAnOverwriteIsReportedAsOverwritten(t *test
 			first := write(record.Condition{})
 			second := write(record.Condition{})
 			swapped := write(record.Condition{IfMatch: "etag"})
-			require.Equal(t, version == format.Version4, isOverwritten(first))
-			require.Equal(t, version == format.Version4, isOverwritten(second))
+			require.True(t, isOverwritten(first))
+			require.True(t, isOverwritten(second))
 			last := write(swapped)
 			require.False(t, isOverwritten(swapped))
 			write(record.Condition{})
 			require.False(t, isOverwritten(swapped))
-			require.Equal(t, version == format.Version4, isOverwritten(last))
+			require.True(t, isOverwritten(last))
 			require.False(t, isOverwritten(record.Condition{IfMatch: "other"}))
 		})
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/sendtime"
@@ -19,7 +18,6 @@ import (
 	"skerry/internal/object/codec"
 	"skerry/internal/object/multipart"
 	"skerry/internal/object/s3error"
-	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/testobject"
 )
 
@@ -236,19 +234,6 @@ func TestAssumedFreezeDoesNotBackdateAnUpload(t *testing.T) {
 		upload.PutObject("key", content)
 		require.ErrorIs(f, delayed.TryPut("key", nil), record.ErrTooLate)
 		f.RequireContent("key", content)
-	})
-}
-
-func TestDelayedTagChangeUndoesNoChangeFromBeforeFormatVersion4(t *testing.T) {
-	testobject.RunWithOptions(t, testnode.Options{ServerCount: 4, FormatVersion: format.Version3}, func(f *testobject.Fixture) {
-		tags := []codec.Pair{{Name: "retain", Value: "yes"}}
-		f.PutObject("key", nil)
-		delayed := delayRequest(f)
-		require.NoError(f, f.Reader.Objects.SetObjectTags(f.Ctx, testobject.Bucket, "key", tags))
-		f.Writer.Gate.Raise(format.Version4)
-		require.ErrorIs(f, f.Writer.Objects.SetObjectTags(delayed.Ctx, testobject.Bucket, "key", nil), record.ErrTooLate)
-		require.Equal(f, tags, f.RequireContent("key", nil).Tags)
-		require.NoError(f, f.Writer.Objects.SetObjectTags(delayRequest(f).Ctx, testobject.Bucket, "key", nil))
 	})
 }
 

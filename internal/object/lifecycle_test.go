@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
@@ -178,15 +177,6 @@ func TestSchedulerAppliesRulesWithoutTheAssignedServer(t *testing.T) {
 		listing, err := f.Reader.Objects.ListObjects(f.Ctx, object.ListRequest{Bucket: testobject.Bucket, Limit: codec.MaxPageEntries})
 		require.NoError(f, err)
 		assert.True(f, listing.Truncated, "an object without the tag was deleted")
-	})
-}
-
-func TestConfigurationNeedsFormatVersion2(t *testing.T) {
-	testobject.RunWithOptions(t, testnode.Options{ServerCount: 4, FormatVersion: format.Version1}, func(f *testobject.Fixture) {
-		err := f.Writer.Buckets.SetBucketConfiguration(f.Ctx, testobject.Bucket, recordname.KindLifecycle, formatRules("", expireAtOnce))
-		assert.ErrorIs(f, err, format.ErrNotFinalized)
-		setRules(f, nil)
-		assert.Empty(f, f.ScanRecords(recordname.KindLifecycle))
 	})
 }
 

@@ -8,7 +8,6 @@ import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/extent"
 	extentclient "skerry/internal/extent/client"
-	"skerry/internal/format"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
@@ -179,11 +178,6 @@ func (s *Store) SetObjectTags(ctx context.Context, bucket, key string, tags []co
 		return err
 	}
 	rules := s.buckets.NewWriteRules(bucket, key)
-	// An earlier change of tags has left its time only if it met format.Version4.
-	rules.MustBeFresh = s.gate.Version() < format.Version4
-	if raiseAge, isRaised := s.gate.GetRaiseAge(); isRaised {
-		rules.ChangedAt = s.records.GetSetTime(rules.Key.Set).Add(-raiseAge)
-	}
 	_, err := s.updateObject(ctx, s.records.BeginWrite(ctx, rules), bucket, key, true, func(codec.Info) bool { return true }, func(info *codec.Info) error {
 		info.Tags = tags
 		return nil

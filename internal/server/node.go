@@ -161,13 +161,13 @@ func NewNode(options NodeOptions) (*Node, error) {
 	})
 	n.Expiry = expiry.NewScheduler(expiry.Options{
 		Sets: n.Sets, FindStore: n.Replicas.Store, ListRuleRevisions: n.listLifecycleRevisions, BeginPass: n.beginLifecyclePass,
-		Gate: n.Gate, Pacer: n.Pacer, Logger: options.Logger,
+		Pacer: n.Pacer, Logger: options.Logger,
 	})
 	fingerprint := cluster.Servers[options.Self].ComputeFingerprint(options.MachineID)
 	n.Admin = admin.NewCommandServer(admin.Options{
 		Admission: n.Admission,
 		CopySource: &diskcopy.Source{
-			Self: options.Self, FS: cmp.Or(options.Store.FS, vfs.Default), Disks: n.Disks, LayoutRecord: n.LayoutRecord, Pacer: n.Pacer, Gate: n.Gate,
+			Self: options.Self, FS: cmp.Or(options.Store.FS, vfs.Default), Disks: n.Disks, LayoutRecord: n.LayoutRecord, Pacer: n.Pacer,
 			Fingerprint: fingerprint, Logger: options.Logger,
 		},
 		Layout: n.Layout, LayoutRecord: n.LayoutRecord, ListMoves: n.Mover.ListProgress, ReadAccounts: n.Mover.ReadAccounts,
@@ -232,7 +232,7 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 		ScanBytes:    int64(cluster.Memory.RequestBuffers),
 		TombstoneAge: healSettings.TombstoneAge,
 	})
-	n.LayoutRecord = &membership.Record{Layout: n.Layout, Records: n.Records, Gate: n.Gate}
+	n.LayoutRecord = &membership.Record{Layout: n.Layout, Records: n.Records}
 	rootKeys := map[string]access.Secret{}
 	for _, key := range cluster.ListRootKeys() {
 		rootKeys[key.AccessKey] = access.Secret(key.SecretKey)
@@ -289,7 +289,8 @@ func (n *Node) createDiskManager(options NodeOptions) {
 	options.Store.MeasureRecord = codec.MeasureRecord
 	n.Disks = localdisk.NewManager(localdisk.Options{
 		Server: owner, Store: options.Store, IsMountRoot: options.IsMountRoot,
-		Logger: options.Logger,
+		Logger:        options.Logger,
+		RaiseVersions: n.Upgrade.RaiseVersions,
 		Attach: func(store *disk.Store) {
 			n.Upgrade.Attach(store)
 			n.Replicas.Attach(store)

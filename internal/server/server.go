@@ -36,7 +36,8 @@ type Options struct {
 // Run serves until ctx ends, then drains the server and returns nil.
 func Run(ctx context.Context, options Options) error {
 	self := options.Config.Servers[options.Self]
-	if err := upgrade.RefuseDowngrade(vfs.Default, self.Disks); err != nil {
+	lowestDiskVersion, err := upgrade.CheckDisks(vfs.Default, self.Disks)
+	if err != nil {
 		return err
 	}
 	replacedErr := fmt.Errorf("`skerry disk copy` has moved %s to another machine; disable it on this one", self.Name)
@@ -79,6 +80,9 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer node.Close()
+	if err := upgrade.RequireMigration(ctx, node.Gate, lowestDiskVersion, options.Logger); err != nil {
+		return err
+	}
 	httpServer, err := newHTTPServer(node, options, maxConnections)
 	if err != nil {
 		return err

@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	serverCount = 8
+	serverCount         = 8
+	firstReleaseArchive = "testdata/586ee3e" + archiveSuffix
 	// indexedBucket is written before a clean shutdown, and tailBucket before a crash.
 	indexedBucket = "indexed"
 	tailBucket    = "tail"
@@ -37,6 +38,8 @@ const (
 	storedKeyFile = "stored-key.json"
 )
 
+var allBuckets = []string{indexedBucket, tailBucket, degradedBucket}
+
 var archiveName = flag.String("archive", "", "create testdata/`NAME`"+archiveSuffix)
 
 func TestMain(m *testing.M) { cluster.Main(m) }
@@ -44,7 +47,7 @@ func TestMain(m *testing.M) { cluster.Main(m) }
 func TestOpenArchives(t *testing.T) {
 	t.Parallel()
 	for _, path := range listArchives(t, "testdata") {
-		buckets := []string{indexedBucket, tailBucket, degradedBucket}
+		buckets := allBuckets
 		if filepath.Base(path) == "v1"+archiveSuffix {
 			buckets = buckets[:2] // This archive predates degradedBucket.
 		}
@@ -166,8 +169,15 @@ func startAllServers(c *cluster.Cluster) {
 	c.WaitForState("healthy", time.Minute)
 }
 
-// restoreCluster returns a stopped cluster with the archive's disks and configuration, on free ports.
+// restoreCluster is extractCluster followed by the migration, which changes nothing from format version 4 on.
 func restoreCluster(t *testing.T, archivePath string) *cluster.Cluster {
+	c := extractCluster(t, archivePath)
+	runCommand(t, c, "upgrade", "migrate", "--yes")
+	return c
+}
+
+// extractCluster returns a stopped cluster with the archive's disks and configuration, on free ports.
+func extractCluster(t *testing.T, archivePath string) *cluster.Cluster {
 	c := cluster.Initialize(t, cluster.Options{ServerCount: serverCount})
 	servers := readConfigSections(t, c)["servers"]
 	for server := range serverCount {

@@ -21,18 +21,14 @@ func listShardFiles(t *testing.T, c *cluster.Cluster) (paths []string) {
 	return paths
 }
 
-// Package disk tests a crash before each call of a conversion. This test covers the files of the
+// Package migrate tests a crash before each call of a conversion. This test covers the files of the
 // released binary, with real processes.
 func TestReleasedShardFilesConvertAcrossCrashes(t *testing.T) {
 	t.Parallel()
-	buckets := []string{indexedBucket, tailBucket, degradedBucket}
-	c := restoreCluster(t, filepath.Join("testdata", "586ee3e"+archiveSuffix))
-	startAllServers(c)
+	c := restoreCluster(t, firstReleaseArchive)
 	require.NotEmpty(t, listShardFiles(t, c))
-	c.WaitUntil(time.Minute, func() error {
-		_, err := c.RunCommand("upgrade", "finalize", "--yes", "--config", c.ConfigFile)
-		return err
-	})
+	c.Start(c.ListServers()...)
+	c.WaitUntilReady()
 	for range 2 {
 		c.Kill(c.ListServers()...)
 		c.Start(c.ListServers()...)
@@ -46,5 +42,5 @@ func TestReleasedShardFilesConvertAcrossCrashes(t *testing.T) {
 		return nil
 	})
 	c.WaitForState("healthy", time.Minute)
-	verifyHealedDisks(t, c, buckets)
+	verifyHealedDisks(t, c, allBuckets)
 }

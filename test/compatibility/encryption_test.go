@@ -3,7 +3,6 @@ package compatibility_test
 import (
 	"bytes"
 	"encoding/hex"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,7 +15,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format"
 	"skerry/test/cluster"
 )
 
@@ -104,19 +102,4 @@ func TestEncryptionKeyRotation(t *testing.T) {
 	require.Eventually(t, func() bool { return strings.Contains(readLog(t, c, 0), "restore secrets.encryption_key") }, time.Minute, 50*time.Millisecond)
 	c.Stop(0)
 	require.Equal(t, expected, describeFiles(t, c.DiskPath(0, 0)))
-}
-
-func TestEncryptionKeyIsNotRotatedWithoutANewDataKey(t *testing.T) {
-	t.Parallel()
-	c := cluster.Initialize(t, cluster.Options{})
-	editConfig(t, c, fmt.Sprint("initial_format_version: ", format.Newest), "initial_format_version: 2")
-	for _, server := range c.ListServers() {
-		c.WipeDisk(server, 0)
-		runCommand(t, c, "disk", "format", "--name", fmt.Sprint("server", server))
-	}
-	startAllServers(c)
-	requireRefusal(t, c, "would keep their data keys", "secret", "rotate", "encryption-key")
-	require.Nil(t, loadConfig(t, c).PreviousEncryptionKey)
-	runCommand(t, c, "upgrade", "finalize", "--yes")
-	runCommand(t, c, "secret", "rotate", "encryption-key")
 }

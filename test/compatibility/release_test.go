@@ -2,9 +2,7 @@ package compatibility_test
 
 import (
 	"flag"
-	"fmt"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -15,77 +13,91 @@ import (
 	"skerry/test/cluster"
 )
 
-var (
-	version1Binary = flag.String("version1-binary", "", "test the upgrade from the binary of commit 586ee3e at `PATH`")
-	version2Binary = flag.String("version2-binary", "", "test the upgrade from the binary of commit 0e13b4f at `PATH`")
-	version3Binary = flag.String("version3-binary", "", "test the upgrade from the binary of commit 071869f at `PATH`")
-)
+// The tests with "Version4Release" in their names need the real previous release. Unlike
+// buildOlderBinary, which shares this tree's decoders, it detects a new encoding that is written before finalizing.
+var version4Binary = flag.String("version4-binary", "", "test the upgrade from the binary of commit 8726206 at `PATH`")
 
-func TestRollbackToTheVersion3Release(t *testing.T) {
-	if *version3Binary == "" {
-		t.Skip("set -version3-binary to run it")
+func findVersion4Binary(t *testing.T) string {
+	if *version4Binary == "" {
+		t.Skip("set -version4-binary to run it")
 	}
-	testRollingUpgradeAndRollback(t, *version3Binary, format.Version3, format.Protocol5)
+	t.Parallel()
+	return *version4Binary
 }
 
-func TestRollbackToTheVersion2Release(t *testing.T) {
-	if *version2Binary == "" {
-		t.Skip("set -version2-binary to run it")
-	}
-	testRollingUpgradeAndRollback(t, *version2Binary, format.Version2, format.Protocol4)
+func TestRollbackToTheVersion4Release(t *testing.T) {
+	testRollingUpgradeAndRollback(t, findVersion4Binary(t))
 }
 
-// Unlike TestRollingUpgradeAndRollback, whose older binary shares this tree's decoders, this test
-// detects a new encoding that is written before finalizing.
-func TestRollbackToTheVersion1Release(t *testing.T) {
-	if *version1Binary == "" {
-		t.Skip("set -version1-binary to run it")
-	}
-	newer := cluster.FindBinary(t)
-	c := cluster.New(t, cluster.Options{Binary: *version1Binary, ServerCount: serverCount, ExtraConfig: slowHealing})
-	restartAll := func(binary string) {
-		c.Stop(c.ListServers()...)
-		c.Binary = binary
-		startAllServers(c)
-	}
+func TestRollbackToTheVersion4ReleaseAfterACrashDuringARebuild(t *testing.T) {
+	older := findVersion4Binary(t)
+	c := cluster.New(t, cluster.Options{Binary: older, ServerCount: serverCount, ExtraConfig: slowHealing})
 	openBucket(t, c, indexedBucket).writeContents()
 
-	restartAll(newer)
+	c.Stop(c.ListServers()...)
+	c.Binary = cluster.FindBinary(t)
+	startAllServers(c)
 	key := createKey(t, c, "read-write")
 	l := startLoad(t, c, key, "")
 	openBucket(t, c, tailBucket).writeContents()
 	l.verifyHistory()
 	interruptRebuild(t, c)
 
-	buckets := []string{indexedBucket, tailBucket, degradedBucket}
 	editConfig(t, c, slowHealing, "")
-	c.Binary = *version1Binary
+	c.Binary = older
 	startAllServers(c)
 	requireAccepted(t, c, key)
-	verifyHealedDisks(t, c, buckets)
+	verifyHealedDisks(t, c, allBuckets)
 	l.readBack()
 	for _, server := range c.ListServers() {
 		assert.NotContains(t, readLog(t, c, server), "may have lost records")
 	}
 	openBucket(t, c, degradedBucket).modifyContents()
 
-	restartAll(newer)
+	c.Stop(c.ListServers()...)
+	c.Binary = cluster.FindBinary(t)
+	startAllServers(c)
 	runCommand(t, c, "upgrade", "finalize", "--yes")
-	verifyHealedDisks(t, c, buckets[:2])
+	verifyHealedDisks(t, c, allBuckets[:2])
 	openBucket(t, c, tailBucket).modifyContents()
 	l.readBack()
+}
 
-	c.Stop(0)
-	directory := filepath.Dir(c.DiskPath(0, 0))
-	expected := describeFiles(t, directory)
-	c.Binary = *version1Binary
-	c.Start(0)
-	require.EventuallyWithT(t, func(collector *assert.CollectT) {
-		assert.Contains(collector, readLog(t, c, 0), fmt.Sprint("unsupported disk format version=", format.Newest))
-		assert.Contains(collector, readLog(t, c, 1), "which cannot negotiate")
-	}, time.Minute, 100*time.Millisecond)
-	c.Stop(0)
-	require.Equal(t, expected, describeFiles(t, directory))
+func TestOlderClusterRollsThroughTheVersion4Release(t *testing.T) {
+	older := findVersion4Binary(t)
+	c := extractCluster(t, firstReleaseArchive)
+	c.Binary = older
+	startAllServers(c)
+
+	// Before finalizing, the new release neither joins the cluster nor raises it.
+	c.Stop(3)
+	c.Binary = cluster.FindBinary(t)
+	requireRefusal(t, c, "stop these servers first: server0, server1, server2, server4", "upgrade", "migrate", "--yes")
+	requireStartRefused(t, c, 3)
+	c.Binary = older
+	c.Start(3)
+	c.WaitForState("healthy", time.Minute)
+	require.Equal(t, []format.Versions{{Disk: format.Version1, Cluster: format.Version1}}, listDistinctVersions(t, c))
+
+	runCommand(t, c, "upgrade", "finalize", "--yes")
+	l := startLoad(t, c, createKey(t, c, "read-write"), "")
+	c.Binary = cluster.FindBinary(t)
+	l.restartServers(c.ListServers()...)
+	runCommand(t, c, "upgrade", "finalize", "--yes")
+	l.verifyHistory()
+	verifyHealedDisks(t, c, allBuckets)
+	verifyAndModifyContents(t, c, allBuckets)
+}
+
+func TestVersion4ReleaseOpensAMigratedCluster(t *testing.T) {
+	older := findVersion4Binary(t)
+	c := restoreCluster(t, firstReleaseArchive)
+	startAllServers(c)
+	c.Kill(c.ListServers()...)
+	c.Binary = older
+	startAllServers(c)
+	verifyHealedDisks(t, c, allBuckets)
+	verifyAndModifyContents(t, c, allBuckets)
 }
 
 func readLog(t *testing.T, c *cluster.Cluster, server int) string {

@@ -6,13 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format"
 	"skerry/test/cluster"
 )
 
 func TestFinalizeRefusesBesideARemovedServerOfAnOlderRelease(t *testing.T) {
 	t.Parallel()
-	c := cluster.New(t, cluster.Options{Binary: buildOlderBinary(t, format.Version2), ExtraConfig: "heal: {garbage_grace: 1s}\n"})
+	c := cluster.New(t, cluster.Options{Binary: buildOlderBinary(t), ExtraConfig: "heal: {garbage_grace: 1s}\n"})
 	removed := c.ListServers()
 	members := c.AddServers(4, 1)
 	c.Start(members...)

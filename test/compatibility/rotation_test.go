@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/config"
-	"skerry/internal/format"
 	"skerry/internal/object/access"
 	"skerry/test/cluster"
 )
@@ -77,15 +76,10 @@ func TestRootKeyRotation(t *testing.T) {
 
 func TestClusterSecretRotation(t *testing.T) {
 	t.Parallel()
-	// The IDs of keys from format version 1 depend on the cluster secret.
-	c := cluster.New(t, cluster.Options{Binary: buildOlderBinary(t, format.Version1), DisksPerServer: 3})
+	c := cluster.New(t, cluster.Options{DisksPerServer: 3})
 	revoked := createKey(t, c, "read-only")
 	keys := []config.Credentials{createKey(t, c, "read-write")}
 	l := startLoad(t, c, keys[0], "")
-	c.Binary = cluster.FindBinary(t)
-	l.restartServers(c.ListServers()...)
-	requireRefusal(t, c, "run `skerry upgrade finalize` first", "secret", "rotate", "cluster-secret")
-	runCommand(t, c, "upgrade", "finalize", "--yes")
 	previous := hex.EncodeToString(loadConfig(t, c).ClusterSecret)
 
 	// Keys are created through server0. It restarts last, so only `secret retire` re-encrypts them.
@@ -109,6 +103,19 @@ func TestClusterSecretRotation(t *testing.T) {
 	content, err := os.ReadFile(c.ConfigFile)
 	require.NoError(t, err)
 	require.NotContains(t, string(content), previous)
+}
+
+// The ID of a key from format version 1 depends on the cluster secret.
+func TestKeyOfTheFirstReleaseOutlastsTheClusterSecret(t *testing.T) {
+	t.Parallel()
+	c := restoreCluster(t, firstReleaseArchive)
+	startAllServers(c)
+	for _, step := range [][]string{{"secret", "rotate", "cluster-secret"}, {"secret", "retire"}} {
+		runCommand(t, c, step...)
+		c.Stop(c.ListServers()...)
+		startAllServers(c)
+		verifyStoredKey(t, c)
+	}
 }
 
 func TestKeyResetAfterTheClusterSecretIsLost(t *testing.T) {

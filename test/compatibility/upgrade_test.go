@@ -17,11 +17,11 @@ import (
 	"skerry/test/cluster"
 )
 
-// buildOlderBinary builds this tree with support for only its oldest protocol, and for the format versions up to newestFormat.
-func buildOlderBinary(t *testing.T, newestFormat format.Version) string {
+// buildOlderBinary builds this tree with support for only the protocol and the format version of the previous release.
+func buildOlderBinary(t *testing.T) string {
 	sources := map[string]string{}
 	newestConstant := regexp.MustCompile(`(?m)^\tNewest(\w*) += .*$`)
-	for name, value := range map[string]string{"version.go": fmt.Sprint("Version", newestFormat), "protocol.go": "OldestProtocol"} {
+	for name, value := range map[string]string{"version.go": "OldestWritable", "protocol.go": "OldestProtocol"} {
 		path, err := filepath.Abs(filepath.Join("..", "..", "internal", "format", name))
 		require.NoError(t, err)
 		source, err := os.ReadFile(path)
@@ -34,39 +34,31 @@ func buildOlderBinary(t *testing.T, newestFormat format.Version) string {
 
 func TestRollingUpgradeAndRollback(t *testing.T) {
 	t.Parallel()
-	for initial := format.Oldest; initial < format.Newest; initial++ {
-		t.Run(fmt.Sprint("from format version ", initial), func(t *testing.T) {
-			t.Parallel()
-			testRollingUpgradeAndRollback(t, buildOlderBinary(t, initial), initial, format.OldestProtocol)
-		})
-	}
+	testRollingUpgradeAndRollback(t, buildOlderBinary(t))
 }
 
-func testRollingUpgradeAndRollback(t *testing.T, older string, initial format.Version, olderProtocol format.Protocol) {
+func testRollingUpgradeAndRollback(t *testing.T, older string) {
 	newer := cluster.FindBinary(t)
 	c := cluster.New(t, cluster.Options{Binary: older, DisksPerServer: 2})
 	l := startLoad(t, c, createKey(t, c, "read-write"), "")
 
 	c.Binary = newer
 	l.restartServers(0, 2)
-	requireProtocols(t, c, map[string]format.Protocol{"server1": olderProtocol, "server2": format.NewestProtocol})
+	requireProtocols(t, c, map[string]format.Protocol{"server1": format.OldestProtocol, "server2": format.NewestProtocol})
 	// An error keeps its code in both protocol versions.
 	requireRefusal(t, c, "invalid request: "+c.DiskPath(1, 0)+" holds a formatted disk", "disk", "replace", "server1", c.DiskPath(1, 0))
-	requireRefusal(t, c, fmt.Sprintf("only up to %d: server1, server3", initial), "upgrade", "finalize", "--yes")
-	// Only some peers can decode for these rebuilds.
+	requireRefusal(t, c, fmt.Sprintf("only up to %d: server1, server3", format.OldestWritable), "upgrade", "finalize", "--yes")
+	// Each release rebuilds a disk from peers of both.
 	c.ReplaceDisk(0, 0)
 	c.ReplaceDisk(1, 1)
 	runCommand(t, c, "status", "--wait-healthy", "50s")
 	l.restartServers(1, 3)
 	requireRefusal(t, c, "not confirmed", "upgrade", "finalize")
-	if initial == format.Version1 {
-		requireRefusal(t, c, "run `skerry upgrade finalize` first", "key", "create", "--role", "monitor")
-	}
 	// The older release must be able to read what the newer one creates before finalizing.
 	key := createKey(t, c, "read-only")
 	c.ReplaceDisk(3, 1)
 	runCommand(t, c, "status", "--wait-healthy", "50s")
-	runCommand(t, c, "heal", "sweep") // Each disk stores its queue of sweeps at every format version.
+	runCommand(t, c, "heal", "sweep") // Each disk stores its queue of sweeps.
 
 	c.Binary = older
 	l.restartServers(c.ListServers()...)

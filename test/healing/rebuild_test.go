@@ -126,7 +126,7 @@ func TestRebuildUnderOverwritesDeletesAndCrashes(t *testing.T) {
 
 func TestRebuildReportsBacklogAndRepairsLeastRedundantFirst(t *testing.T) {
 	t.Parallel()
-	for _, version := range []format.Version{format.Version1, format.Version2} {
+	for _, version := range []format.Version{format.OldestWritable, format.Newest} {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
 			runSimulation(t, testnode.Options{FormatVersion: version}, checkLeastRedundantFirst)
 		})

@@ -101,23 +101,20 @@ func newCompletion(result outcome, creation, call, send, response int64) operati
 	op := newOperation(writeObject, "a", result, send, response)
 	op.call = instant{call, time.Duration(call) * time.Second}
 	op.uploadCreation = instant{creation, time.Duration(creation) * time.Second}
-	op.storesReceipt = true
 	return op
 }
 
 func TestCheckerAppliesARetriedCompletionOnce(t *testing.T) {
 	for _, retryOutcome := range []outcome{succeeded, unknown} {
 		// The key is read, overwritten with "b" before the retry, and read again after it.
-		classifyReads := func(firstETag, secondETag string, storesReceipt bool) string {
+		classifyReads := func(firstETag, secondETag string) string {
 			first := newCompletion(unknown, 1, 2, 2, 3)
-			first.storesReceipt = storesReceipt
 			return classifyHistory(first, newOperation(readObject, firstETag, succeeded, 4, 5), newOperation(writeObject, "b", succeeded, 20, 21),
 				newCompletion(retryOutcome, 1, 2, 22, 23), newOperation(readObject, secondETag, succeeded, 24, 25))
 		}
-		assert.Empty(t, classifyReads("a", "b", true), "the first attempt applies")
-		assert.Empty(t, classifyReads(absent, "a", true), "the retry applies")
-		assert.Equal(t, "linearizability", classifyReads("a", "a", true), "both apply")
-		assert.Empty(t, classifyReads("a", "a", false), "both apply before format version 4")
+		assert.Empty(t, classifyReads("a", "b"), "the first attempt applies")
+		assert.Empty(t, classifyReads(absent, "a"), "the retry applies")
+		assert.Equal(t, "linearizability", classifyReads("a", "a"), "both apply")
 	}
 }
 

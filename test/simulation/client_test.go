@@ -291,7 +291,6 @@ func (c *client) attemptMutation(name string, op operation, request func(context
 	gateway := c.selectGateway()
 	op.transmission = c.newWriteTransmission(gateway, name, op)
 	op.processingTime = c.bodyDelay
-	op.storesReceipt = gateway != nil && gateway.Gate.Version() >= format.Version4
 	targetsHolder := c.random.drawBool(0.75)
 	_, err := sendRequest(c, gateway, op.transmission, name, func(ctx context.Context, gateway *process) (struct{}, error) {
 		target := gateway.host.index

@@ -75,7 +75,7 @@ func (in *injector) startHardwareMove(h *host) {
 
 func (m *hardwareMove) replaceDisks(ctx context.Context, p *process) error {
 	source := &diskcopy.Source{
-		Self: m.host.index, FS: p.faults, Disks: p.Disks, LayoutRecord: p.LayoutRecord, Pacer: p.Pacer, Gate: p.Gate,
+		Self: m.host.index, FS: p.faults, Disks: p.Disks, LayoutRecord: p.LayoutRecord, Pacer: p.Pacer,
 		Logger: slog.New(slog.DiscardHandler),
 	}
 	var request diskcopy.SuspendRequest

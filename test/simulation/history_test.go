@@ -86,8 +86,6 @@ type operation struct {
 	hasBody bool
 	// uploadCreation is set for a completion. It follows the response to CreateUpload, and identifies the upload.
 	uploadCreation instant
-	// storesReceipt is set if the gateway had format.Version4, from which the attempts of a completion are one write.
-	storesReceipt bool
 	// processingTime is how long the gateway works on a write before it can commit it.
 	processingTime time.Duration
 	writeLimits    // set by the checker
@@ -157,7 +155,7 @@ func findViolation(group int, constraints []operation) string {
 func mergeCompletions(constraints []operation) (merged []operation) {
 	indexes := map[instant]int{} // in merged, by uploadCreation
 	for _, op := range constraints {
-		if !op.isCompletion() || !op.storesReceipt || op.outcome != succeeded && op.outcome != unknown {
+		if !op.isCompletion() || op.outcome != succeeded && op.outcome != unknown {
 			merged = append(merged, op)
 		} else if index, isRetry := indexes[op.uploadCreation]; isRetry {
 			op.writeLimits = mergeLimits(op.writeLimits, merged[index].writeLimits)

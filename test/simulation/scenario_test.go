@@ -21,7 +21,7 @@ type scenario struct {
 	disksPerServer int
 	link           memnet.Link
 	heal           heal.Settings
-	// A cluster that starts at format.Version1 is finalized during the faults.
+	// A cluster that starts at format.OldestWritable is finalized during the faults.
 	formatVersion format.Version
 	moves         *movePlan // nil if no slot moves
 	movesHardware bool
@@ -84,7 +84,7 @@ func newScenario(seed uint64, random generator) *scenario {
 		maxFsyncLatency:    random.drawDuration(time.Millisecond, 40*time.Millisecond),
 		checkpointKeyCount: drawElement(random, 8, 0, 0),
 		checkpointInterval: drawElement(random, 300*time.Millisecond, 0),
-		formatVersion:      drawElement(random, format.Version1, format.Newest, format.Newest, format.Newest),
+		formatVersion:      drawElement(random, format.OldestWritable, format.Newest, format.Newest, format.Newest),
 		scheduleIndex:      random.IntN(2 * len(listSchedules())),
 		proxyProbability:   drawElement(random, 0, 0.5, 1),
 		skewProbability:    drawElement(random, 0, 0, 0.3),

@@ -10,7 +10,6 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/cluster/topology"
-	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/storage/disk"
@@ -19,7 +18,6 @@ import (
 
 // Disks may be mounted in any order, and only a readable one tells its set. So each disk stores the path at which
 // every other disk of its set was last open. It stores nothing for one that has always had the layout's path.
-// The exchange needs format.Version4.
 
 const (
 	pathPollInterval = 500 * time.Millisecond
@@ -139,21 +137,9 @@ func (s *CommandServer) hasReachedMajority(failures []error) bool {
 	return 2*failedCount < len(peers)
 }
 
-// tryFetchDiskPaths reports whether a majority has sent its paths, or has shown that the format version stores none.
-func (s *CommandServer) tryFetchDiskPaths(ctx context.Context) bool {
-	if s.options.Gate.Version() < format.Version4 {
-		// A server without an open disk learns the cluster's version only from the handshakes of its peers.
-		_, failures := callAllServers[ServerFormats](ctx, s, rpc.DescribeFormats, noArguments{})
-		if s.options.Gate.Version() < format.Version4 {
-			return s.hasReachedMajority(failures)
-		}
-	}
-	return s.exchangeDiskPaths(ctx, nil)
-}
-
 // FetchDiskPaths is localdisk.Options.FetchLastPaths. A server that has just started first has to connect to its peers.
 func (s *CommandServer) FetchDiskPaths(ctx context.Context) error {
-	for !s.tryFetchDiskPaths(ctx) {
+	for !s.exchangeDiskPaths(ctx, nil) {
 		if time.Since(s.started) >= connectTimeout || !clock.Sleep(ctx, connectRetryInterval) {
 			return errors.New("most servers are unreachable or still opening their disks")
 		}
@@ -168,9 +154,6 @@ func (s *CommandServer) StartPathExchange() {
 		var nextExchange time.Time
 		backoff := clock.Backoff{Min: pathPollInterval, Max: maxPathExchangeInterval}
 		for clock.Sleep(s.ctx, pathPollInterval) {
-			if s.options.Gate.Version() < format.Version4 {
-				continue
-			}
 			if current := s.listOpenPaths(); !maps.Equal(current, announced) {
 				announced = current
 				backoff.Reset()

@@ -3,20 +3,16 @@ package admin
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"skerry/internal/base/clock"
-	"skerry/internal/config"
-	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/storage/localdisk"
 	"skerry/internal/storage/volume"
 )
 
-// require_encryption excludes plaintext only from the disks of one server. From format.Version4, a server reports
+// require_encryption excludes plaintext only from the disks of one server. A server reports
 // encryption only once all members have confirmed that. No disk becomes unencrypted again, so each
 // disk records the confirmation, and a later start does not need all members.
 
@@ -56,7 +52,7 @@ func (s *CommandServer) describeEncryption(context.Context, noArguments) (encryp
 
 // IsEncrypted reports whether it is known that no server stores plaintext. It does no I/O.
 func (s *CommandServer) IsEncrypted() bool {
-	return s.options.Config.RequireEncryption && (s.isEncryptionConfirmed.Load() || s.options.Gate.Version() < format.Version4)
+	return s.options.Config.RequireEncryption && s.isEncryptionConfirmed.Load()
 }
 
 // CheckEncryption is IsEncrypted after a query of the members. It fails if the result depends on one that does not answer.
@@ -103,27 +99,6 @@ func (s *CommandServer) confirmEncryption() error {
 	return err
 }
 
-// needsEncryptionConfirmation reports whether IsEncrypted would become false once the format version is target.
-func (s *CommandServer) needsEncryptionConfirmation(target format.Version) bool {
-	return target >= format.Version4 && s.IsEncrypted() && !s.isEncryptionConfirmed.Load()
-}
-
-// checkFlashBeforeFinalizing refuses a format version at which a failed disk would fail the requests with AES256 until its replacement.
-func (s *CommandServer) checkFlashBeforeFinalizing(ctx context.Context, target format.Version) error {
-	hasFlash := slices.ContainsFunc(s.options.Config.Servers, func(server config.Server) bool { return server.FlashDirectory != "" })
-	if !hasFlash || !s.needsEncryptionConfirmation(target) {
-		return nil
-	}
-	err := s.confirmEncryption()
-	for deadline := time.Now().Add(encryptionCheckTimeout); err != nil && time.Now().Before(deadline) && clock.Sleep(ctx, minEncryptionCheckInterval); {
-		err = s.confirmEncryption()
-	}
-	if err != nil {
-		return fmt.Errorf("replace failed disks first, and wait for those that are opening, or requests with AES256 would get 503: %w", err)
-	}
-	return nil
-}
-
 // StartEncryptionCheck obtains the confirmation before a request needs it, and records it on each disk that opens, until Close.
 func (s *CommandServer) StartEncryptionCheck() {
 	if !s.options.Config.RequireEncryption {
@@ -139,7 +114,7 @@ func (s *CommandServer) StartEncryptionCheck() {
 				continue
 			}
 			for _, local := range s.options.Disks.ListDisks() {
-				if local.Store != nil && local.Store.FormatVersion() >= format.Version4 && local.Store.State(encryptionStateName) == nil {
+				if local.Store != nil && local.Store.State(encryptionStateName) == nil {
 					_ = local.Store.SetState(encryptionStateName, []byte{1}) // The next iteration repeats it.
 				}
 			}

@@ -24,7 +24,6 @@ func runConversionTest(t *testing.T, hasFlash bool, test func(*testing.T, *testn
 				options.Config.Servers[options.Self].FlashDirectory = flashRoot
 			}
 		}})
-		require.NoError(t, finalizeUpgrade(t, c))
 		converting := *c.Config
 		converting.EncryptionKey = make([]byte, 32)
 		c.Config = &converting
@@ -110,17 +109,6 @@ func TestPlaintextOnFlashKeepsAConversionUnfinished(t *testing.T) {
 	})
 }
 
-func TestEncryptionIsReportedThroughoutAnUpgrade(t *testing.T) {
-	virtualtime.Test(t, func(t *testing.T) {
-		c := testnode.Start(t, testnode.Options{ServerCount: 4, FormatVersion: format.Version3})
-		time.Sleep(5 * time.Second)
-		requireEncryptionResult(t, c, true)
-		require.Nil(t, c.Nodes[0].Replicas.Store(0).State("encryption-confirmed"))
-		require.NoError(t, finalizeUpgrade(t, c))
-		requireEncryptionResult(t, c, true)
-	})
-}
-
 func TestOfflineDiskDoesNotHideThePlaintextOnItsFlash(t *testing.T) {
 	runConversionTest(t, true, func(t *testing.T, c *testnode.Cluster) {
 		for index := range 3 {
@@ -142,32 +130,15 @@ func TestOfflineDiskDoesNotHideThePlaintextOnItsFlash(t *testing.T) {
 	})
 }
 
-func TestEncryptionIsConfirmedWhenFinalizingReturns(t *testing.T) {
+func TestEncryptionIsConfirmedAfterAMigrationAndThroughoutAnUpgrade(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		c := testnode.Start(t, testnode.Options{ServerCount: 4, FormatVersion: format.Version3})
+		requireEncryptionResult(t, c, true)
 		time.Sleep(5 * time.Second)
+		require.NotNil(t, c.Nodes[0].Replicas.Store(0).State("encryption-confirmed"))
 		require.NoError(t, finalizeUpgrade(t, c))
 		for index, node := range c.Nodes {
 			require.True(t, node.Admin.IsEncrypted(), "server=%d", index)
 		}
-	})
-}
-
-func TestFinalizingRefusesWhileAnOfflineDiskPreventsTheConfirmation(t *testing.T) {
-	virtualtime.Test(t, func(t *testing.T) {
-		c := testnode.Start(t, testnode.Options{ServerCount: 4, DisksPerServer: 2, FormatVersion: format.Version3, Configure: func(options *server.NodeOptions) {
-			require.NoError(t, options.Store.FS.MkdirAll(flashRoot, 0o700))
-			options.Config.Servers[options.Self].FlashDirectory = flashRoot
-		}})
-		require.NoError(t, c.FS(3).RemoveAll(c.Config.Servers[3].Disks[0]))
-		time.Sleep(10 * time.Second)
-		require.ErrorContains(t, finalizeUpgrade(t, c), "server3")
-		require.Equal(t, format.Version3, c.Nodes[0].Gate.Version())
-		requireEncryptionResult(t, c, true)
-
-		c.ReplaceDisk(3, 0)
-		c.WaitUntilHealthy()
-		require.NoError(t, finalizeUpgrade(t, c))
-		requireEncryptionResult(t, c, true)
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"skerry/internal/cluster/topology"
-	"skerry/internal/format"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/membership"
 )
@@ -148,9 +147,6 @@ func (s *CommandServer) waitForActivation(ctx context.Context, removedIDs []int)
 
 // changeLayout returns the newest layout after edit, and publishes it unless isDryRun.
 func (s *CommandServer) changeLayout(ctx context.Context, isDryRun bool, edit func(draft *topology.Topology) error) (*topology.Topology, error) {
-	if err := s.options.Gate.Require(format.Version2, "changing the servers of a cluster"); err != nil {
-		return nil, err
-	}
 	var edited *topology.Topology
 	published, err := s.options.LayoutRecord.Update(ctx, func(draft *topology.Topology) error {
 		edited = draft

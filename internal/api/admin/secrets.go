@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"skerry/internal/cluster/topology"
-	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 )
 
@@ -86,12 +85,6 @@ func (s *CommandServer) PrepareRetirement(ctx context.Context, request Retiremen
 	// The following steps use this server's previous secrets, which must therefore be the ones to retire.
 	if s.options.Config.FingerprintPreviousSecrets() != request.PreviousFingerprint {
 		return report, fmt.Errorf("%s runs with other values of secrets.previous than this file has; restart it with this file first", s.getLocalName())
-	}
-	if s.options.Config.PreviousRootKey != nil {
-		// The releases before format.Version4 ignore the revocation.
-		if olderServers := s.listOlderServers(ctx, format.Version4); len(olderServers) > 0 {
-			return report, fmt.Errorf("upgrade these servers first, whose release cannot revoke the previous root key: %s", strings.Join(olderServers, ", "))
-		}
 	}
 	if s.options.Config.PreviousEncryptionKey != nil {
 		// A disk changes to the new key when it opens. Any other might become unreadable.

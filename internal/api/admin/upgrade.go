@@ -108,9 +108,6 @@ func (s *CommandServer) FinalizeUpgrade(ctx context.Context, request FinalizeReq
 	if err := s.checkRemovedServers(ctx, status.TargetVersion); err != nil {
 		return status, err
 	}
-	if err := s.checkFlashBeforeFinalizing(ctx, status.TargetVersion); err != nil {
-		return status, err
-	}
 	s.options.Logger.Info("operator is finalizing an upgrade", "from", status.FormatVersion, "to", status.TargetVersion)
 	if err := s.raiseFormatVersion(ctx, status.FormatVersion, status.TargetVersion); err != nil {
 		return status, fmt.Errorf("finalizing was interrupted; run it again, and do not roll back: %w", err)
@@ -173,9 +170,6 @@ func (s *CommandServer) isConnected(server int) bool {
 }
 
 func (s *CommandServer) recordFormats(_ context.Context, versions format.Versions) (noArguments, error) {
-	if s.needsEncryptionConfirmation(versions.Cluster) {
-		_ = s.confirmEncryption() // All members are running now. StartEncryptionCheck repeats it after a failure.
-	}
 	err := s.options.Upgrade.RecordVersions(versions)
 	if errors.Is(err, upgrade.ErrNoDisk) && s.options.Layout.Current().IsServerRetired(s.options.Transport.Self()) {
 		return noArguments{}, nil // After a restart, a removed server learns the versions from its handshakes.

@@ -17,14 +17,14 @@ import (
 )
 
 var (
-	initialVersions   = format.Versions{Disk: format.Oldest, Cluster: format.Oldest}
-	preparedVersions  = format.Versions{Disk: format.Newest, Cluster: format.Oldest}
+	initialVersions   = format.Versions{Disk: format.OldestWritable, Cluster: format.OldestWritable}
+	preparedVersions  = format.Versions{Disk: format.Newest, Cluster: format.OldestWritable}
 	finalizedVersions = format.Versions{Disk: format.Newest, Cluster: format.Newest}
 )
 
 func runUpgradeTest(t *testing.T, test func(*testing.T, *testnode.Cluster)) {
 	virtualtime.Test(t, func(t *testing.T) {
-		test(t, testnode.Start(t, testnode.Options{ServerCount: 4, DisksPerServer: 2, FormatVersion: format.Oldest}))
+		test(t, testnode.Start(t, testnode.Options{ServerCount: 4, DisksPerServer: 2, FormatVersion: format.OldestWritable}))
 	})
 }
 
@@ -119,7 +119,7 @@ func TestDisksThatMissedFinalizingAreRaised(t *testing.T) {
 
 func TestFinalizeRaisesARemovedServer(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
-		c := testnode.Start(t, testnode.Options{ServerCount: 4, FormatVersion: format.Version3})
+		c := testnode.Start(t, testnode.Options{ServerCount: 4, FormatVersion: format.OldestWritable})
 		members := c.AddServers(4, 1)
 		require.NoError(t, c.RemoveServers(0, 1, 2, 3))
 		c.WaitUntilSettled()

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/cluster/quorum"
-	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 	"skerry/internal/object/codec"
 )
@@ -39,7 +38,7 @@ type setUsageRequest struct {
 	Buckets []string `json:"buckets"`
 	// MustBeCurrent forbids a cached result.
 	MustBeCurrent bool `json:"must_be_current,omitempty"`
-	// MustBeCaughtUp excludes a disk that votes although it has missed writes. It needs format.Version4.
+	// MustBeCaughtUp excludes a disk that votes although it has missed writes.
 	MustBeCaughtUp bool `json:"must_be_caught_up,omitempty"`
 }
 
@@ -94,9 +93,6 @@ func (s *CommandServer) refreshLocalQuotas(ctx context.Context, _ noArguments) (
 // MeasureUsage adds up the counters of one disk of each set, for buckets or, if that is nil, for all.
 // The disks may reuse a recent result unless mustBeCurrent.
 func (s *CommandServer) MeasureUsage(ctx context.Context, buckets []string, mustBeCurrent bool) (map[string]codec.Usage, error) {
-	if err := s.options.Gate.Require(format.Version2, "bucket usage"); err != nil {
-		return nil, err
-	}
 	sets := s.options.Replicas.Sets().ListServing()
 	usageBySet := make([]map[string]codec.Usage, len(sets))
 	group, ctx := errgroup.WithContext(ctx)
@@ -120,12 +116,10 @@ func (s *CommandServer) MeasureUsage(ctx context.Context, buckets []string, must
 
 // measureSet prefers a disk that has missed no write. Without one, it accepts any that votes.
 func (s *CommandServer) measureSet(ctx context.Context, set *quorum.Set, request setUsageRequest) (map[string]codec.Usage, error) {
-	if s.options.Gate.Version() >= format.Version4 {
-		strictRequest := request
-		strictRequest.MustBeCaughtUp = true
-		if usage, err := s.readFirstUsage(ctx, set, strictRequest); err == nil {
-			return usage, nil
-		}
+	strictRequest := request
+	strictRequest.MustBeCaughtUp = true
+	if usage, err := s.readFirstUsage(ctx, set, strictRequest); err == nil {
+		return usage, nil
 	}
 	return s.readFirstUsage(ctx, set, request)
 }

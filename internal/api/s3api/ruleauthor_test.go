@@ -11,9 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/api/admin"
 	"skerry/internal/api/sigv4"
-	"skerry/internal/format"
 	"skerry/internal/format/recordname"
 	"skerry/internal/object/access"
 	"skerry/internal/object/lifecycle"
@@ -24,7 +22,7 @@ import (
 
 func TestRulesNameTheirAuthorFromFormatVersion4(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
-		cluster := testnode.Start(t, testnode.Options{ServerCount: 4, FormatVersion: format.Version3})
+		cluster := testnode.Start(t, testnode.Options{ServerCount: 4})
 		node := cluster.Nodes[0]
 		handler := node.NewHTTPHandler(cluster.Config, slog.New(slog.DiscardHandler))
 		require.NoError(t, node.Buckets.CreateBucket(t.Context(), "bucket"))
@@ -33,8 +31,8 @@ func TestRulesNameTheirAuthorFromFormatVersion4(t *testing.T) {
 			require.NoError(t, err)
 			return lifecycle.FindAuthor(document)
 		}
+		const body = "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter/><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>"
 		storeRules := func(accessKeyID, secret string) {
-			const body = "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter/><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>"
 			request := httptest.NewRequestWithContext(t.Context(), http.MethodPut, "http://server/bucket?lifecycle", strings.NewReader(body))
 			request.RequestURI = request.URL.RequestURI()
 			sigv4.NewSigner(accessKeyID, secret, sigv4.DefaultRegion).SignAt(request, sigv4.HashPayload([]byte(body)), time.Now())
@@ -44,11 +42,8 @@ func TestRulesNameTheirAuthorFromFormatVersion4(t *testing.T) {
 		}
 		key, err := node.Keys.CreateKey(t.Context(), access.CreateRequest{Role: access.ReadWrite})
 		require.NoError(t, err)
-		storeRules(key.ID, string(key.Secret))
-		require.Empty(t, readAuthor())
-
-		_, err = node.Admin.FinalizeUpgrade(t.Context(), admin.FinalizeRequest{FormatVersion: format.Newest})
-		require.NoError(t, err)
+		// Before format version 4, the stored document had no author.
+		require.NoError(t, node.Buckets.SetBucketConfiguration(t.Context(), "bucket", recordname.KindLifecycle, []byte(body)))
 		var violation error
 		if readAuthor() == "" {
 			violation = errors.New("the rules have no author")

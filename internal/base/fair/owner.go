@@ -18,7 +18,7 @@ type Owner uint32
 
 // The owners that are not access keys. Their values are never reused.
 const (
-	// System owns all work that names no other owner, such as the requests of a server of the previous release.
+	// System owns all work that names no other owner.
 	System Owner = iota
 	// Anonymous owns the work for an S3 request before its authentication.
 	Anonymous

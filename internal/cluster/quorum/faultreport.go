@@ -8,7 +8,6 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
-	"skerry/internal/format"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
 )
@@ -31,7 +30,7 @@ type faultReport struct {
 	busySets          []int // those of its busy ones
 	fullSets          []int // those of its full ones
 	rebuildingSets    []int // those of its rebuilding ones
-	writeBoundSets    []int // those of its write-bound ones; encoded only if it has any, from format.Version4
+	writeBoundSets    []int // those of its write-bound ones; encoded only if it has any
 	silentServers     []int
 	stutteringServers []int
 }
@@ -51,10 +50,8 @@ func (r faultReport) append(b []byte) []byte {
 
 func readFaultReport(d *wire.Decoder) faultReport {
 	report := faultReport{slowSets: readIndexes(d), busySets: readIndexes(d), silentServers: readIndexes(d), stutteringServers: readIndexes(d)}
-	if d.Len() > 0 { // A report of format.Protocol4 ends here.
-		report.fullSets = readIndexes(d)
-		report.rebuildingSets = readIndexes(d)
-	}
+	report.fullSets = readIndexes(d)
+	report.rebuildingSets = readIndexes(d)
 	if d.Len() > 0 {
 		report.writeBoundSets = readIndexes(d)
 	}
@@ -166,7 +163,7 @@ func (r *FaultReporter) sendReport(sets []*Set) {
 		if condition.IsRebuilding {
 			report.rebuildingSets = append(report.rebuildingSets, set.Index)
 		}
-		if condition.IsWriteBound && r.transport.GetFormatVersion() >= format.Version4 {
+		if condition.IsWriteBound {
 			report.writeBoundSets = append(report.writeBoundSets, set.Index)
 		}
 		if condition.IsFull {

@@ -49,9 +49,9 @@ type Server struct {
 	State State
 	// Replacements has an entry for each disk that was ever copied to new hardware.
 	Replacements []DiskReplacement
-	// ReplacedAddresses has the peer address of each machine that those disks were copied from. It needs format version 3.
+	// ReplacedAddresses has the peer address of each machine that those disks were copied from.
 	ReplacedAddresses []string
-	// ReplacedMachines has the Machine.ComputeFingerprint of those machines. It needs format version 4.
+	// ReplacedMachines has the Machine.ComputeFingerprint of those machines.
 	ReplacedMachines []uint64
 }
 

@@ -23,7 +23,7 @@ type CallOptions struct {
 	Class   Class
 	Method  rpc.Method
 	Timeout time.Duration
-	// Owner becomes Request.Owner, unless the peer's protocol precedes format.Protocol5.
+	// Owner becomes Request.Owner.
 	Owner fair.Owner
 }
 
@@ -43,7 +43,7 @@ func (t *Transport) StartCall(peer int, options CallOptions, done func(Payload, 
 		done(Payload{}, err)
 		return CallHandle{}
 	}
-	h.owner = s.selectOwner(options.Owner)
+	h.owner = options.Owner
 	s.sendCopy(h, flushSoon, parts)
 	return CallHandle{session: s, id: h.id}
 }
@@ -75,7 +75,7 @@ func (t *Transport) Call(ctx context.Context, peer int, class Class, method rpc.
 	if err != nil {
 		return nil, err
 	}
-	h.owner = s.selectOwner(fair.GetOwner(ctx))
+	h.owner = fair.GetOwner(ctx)
 	waiter := t.waiters.Get().(*callWaiter)
 	defer t.waiters.Put(waiter)
 	h.id, err = s.calls.waitAndAdd(ctx, pendingCall{done: waiter.done, class: class, size: h.size, deadline: noDeadline})

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/base/fair"
-	"skerry/internal/format"
 	"skerry/internal/format/errcode"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testbytes"
@@ -207,22 +206,16 @@ func TestQueueToStalledPeerIsBounded(t *testing.T) {
 func TestOwnerReachesTheHandler(t *testing.T) {
 	runLocalAndRemote(t, func(t *testing.T, c *testCluster, peer int) {
 		owner := fair.HashAccessKey("key")
-		expectOwner := func(expected fair.Owner) {
-			for _, size := range []int{0, maxFramePayload, 3 * maxFramePayload} {
-				c.servers[0].StartCall(peer, CallOptions{Class: Small, Method: methodHold, Owner: owner}, func(Payload, error) {}, make([]byte, size))
-				go func() {
-					_, _ = c.servers[0].Call(fair.WithOwner(t.Context(), owner), peer, Bulk, methodHold, make([]byte, size))
-				}()
-				for range 2 {
-					request := <-c.held
-					require.Equal(t, expected, fair.GetOwner(request.Context()), "size=%d", size)
-					request.Reply()
-				}
+		for _, size := range []int{0, maxFramePayload, 3 * maxFramePayload} {
+			c.servers[0].StartCall(peer, CallOptions{Class: Small, Method: methodHold, Owner: owner}, func(Payload, error) {}, make([]byte, size))
+			go func() {
+				_, _ = c.servers[0].Call(fair.WithOwner(t.Context(), owner), peer, Bulk, methodHold, make([]byte, size))
+			}()
+			for range 2 {
+				request := <-c.held
+				require.Equal(t, owner, fair.GetOwner(request.Context()), "size=%d", size)
+				request.Reply()
 			}
 		}
-		expectOwner(owner)
-		// The previous release closes a connection on which a frame has a flag.
-		c.servers[0].getPeer(peer).session.Load().protocol = format.Protocol4
-		expectOwner(fair.System)
 	})
 }

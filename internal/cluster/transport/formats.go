@@ -58,7 +58,7 @@ func (s *session) informIfOutdated() {
 		payload := wire.AppendUvarint(wire.AppendUvarint(nil, uint64(news.announced.Disk)), uint64(news.announced.Cluster))
 		s.transport.Go(s.peer.index, Control, rpc.AnnounceFormats, 0, func(_ Payload, err error) {
 			if err != nil {
-				s.close(errOutdatedHandshake) // An earlier release lacks the method.
+				s.close(errOutdatedHandshake)
 			} else {
 				s.addKnownVersions(news.announced)
 			}

@@ -9,11 +9,11 @@ import (
 	"skerry/internal/format"
 )
 
-// slowFormats stays at format.Version3, and takes a second to record a later version.
+// slowFormats stays at format.Version4, and takes a second to record a later version.
 type slowFormats struct{ raised chan format.Versions }
 
 func (slowFormats) GetVersions() format.Versions {
-	return format.Versions{Disk: format.Version3, Cluster: format.Version3}
+	return format.Versions{Disk: format.Version4, Cluster: format.Version4}
 }
 
 func (f slowFormats) RaiseVersions(versions format.Versions) {
@@ -24,7 +24,7 @@ func (f slowFormats) RaiseVersions(versions format.Versions) {
 }
 
 func TestConnectionIsClosedOnlyIfItsPeerHasNotConfirmedARequiredVersion(t *testing.T) {
-	prepared := format.Versions{Disk: format.Version4, Cluster: format.Version3}
+	prepared := format.Versions{Disk: format.Version5, Cluster: format.Version4}
 	for delay, isConfirmed := range map[time.Duration]bool{100 * time.Millisecond: false, 2 * time.Second: true} {
 		runCluster(t, 2, func(t *testing.T, c *testCluster) {
 			formats := slowFormats{raised: make(chan format.Versions, 8)}
@@ -34,10 +34,10 @@ func TestConnectionIsClosedOnlyIfItsPeerHasNotConfirmedARequiredVersion(t *testi
 			}
 			time.Sleep(time.Second)
 			s := c.servers[0].getPeer(1).session.Load()
-			c.servers[0].InformPeers(prepared, format.Version3)
+			c.servers[0].InformPeers(prepared, format.Version4)
 			time.Sleep(delay)
 			require.NoError(t, s.ctx.Err())
-			c.servers[0].InformPeers(prepared, format.Version4)
+			c.servers[0].InformPeers(prepared, format.Version5)
 			require.Equal(t, isConfirmed, s.ctx.Err() == nil, "delay=%v", delay)
 			require.Equal(t, prepared, <-formats.raised)
 		})

@@ -17,7 +17,7 @@ const (
 	headerSize      = 24
 	maxFramePayload = 64 << 10
 
-	// flagHasOwner marks a header that is followed by an owner of ownerSize bytes. It requires format.Protocol5.
+	// flagHasOwner marks a header that is followed by an owner of ownerSize bytes.
 	flagHasOwner = 1
 	ownerSize    = 4
 )

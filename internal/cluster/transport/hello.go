@@ -83,6 +83,8 @@ func (t *Transport) checkHello(sent, received *transportpb.Hello) (format.Protoc
 		return 0, fmt.Errorf("peer has server index=%d, expected %d", received.SenderIndex, sent.AcceptorIndex)
 	case received.SenderIndex == sent.SenderIndex || int(received.SenderIndex) >= t.CountServers():
 		return 0, fmt.Errorf("dialer has server index=%d, which is not a peer of this server", received.SenderIndex)
+	case format.Version(max(sent.ClusterFormat, received.ClusterFormat)) < format.OldestWritable:
+		return 0, fmt.Errorf("peer has format version %d, and %w", received.ClusterFormat, format.ErrNotMigrated)
 	case received.NewestFormat < sent.DiskFormat:
 		return 0, fmt.Errorf("peer supports format versions up to %d, and the cluster was finalized at %d; upgrade the peer",
 			received.NewestFormat, sent.DiskFormat)

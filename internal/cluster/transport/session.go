@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"skerry/internal/base/buffer"
-	"skerry/internal/base/fair"
 	"skerry/internal/cluster/health"
 	"skerry/internal/format"
 	"skerry/internal/format/errcode"
@@ -42,14 +41,6 @@ func newSession(t *Transport, peer *peerState) *session {
 }
 
 func (s *session) isLocal() bool { return s.sender == nil }
-
-// selectOwner returns the owner that the peer's protocol can carry for work of owner.
-func (s *session) selectOwner(owner fair.Owner) fair.Owner {
-	if s.protocol < format.Protocol5 {
-		return fair.System
-	}
-	return owner
-}
 
 func (s *session) isQueueFull(class Class) bool {
 	return !s.isLocal() && s.sender.queues[class].isFull(class)

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"io"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/extent"
-	"skerry/internal/format"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testextent"
@@ -30,15 +28,17 @@ func (c *testCluster) writePart(dataID extent.DataID, partNumber int, data []byt
 func TestObjectMixesExtentsOfBothFormats(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
 		data := testbytes.Generate(0, 2*testextent.StripeSize)
-		c.gateway.gate = format.NewGate(format.Version1)
-		extents := slices.Concat(c.writeData(data[:200_000]), c.writePart(extent.NewDataID(), 1, data[200_000:testextent.StripeSize]))
-		require.EqualValues(c, 2, extent.AppendExtents(nil, extents)[0], "the list kind of format version 1")
+		// An extent of format version 1 has a shard on every disk, units of 512 KiB and no Coding.
+		c.gateway.unitSize = extent.Extent{}.GetUnitSize()
+		extents := c.writePart(extent.NewDataID(), 2, data[:testextent.StripeSize])
+		require.Zero(c, extents[0].Members)
+		extents[0].Coding = extent.Coding{}
 
-		c.gateway.gate.Raise(format.Version2)
+		c.gateway.unitSize = testextent.UnitSize
 		extents = append(extents, c.writeData(data[testextent.StripeSize:])...)
 		c.requireSurvivesLoss(extent.ReadExtents(wire.NewDecoder(extent.AppendExtents(nil, extents))), data)
 
-		extents[2].Set = 1
+		extents[1].Set = 1
 		require.ErrorIs(c, c.gateway.Read(c.Context(), 0, extents, 0, 1, io.Discard), wire.ErrMalformed)
 	})
 }

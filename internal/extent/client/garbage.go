@@ -16,7 +16,6 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
 	"skerry/internal/extent/message"
-	"skerry/internal/format"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
@@ -100,10 +99,6 @@ func (c *Client) ProtectDownload(ctx context.Context, set int, extents []extent.
 	}
 	return pins.release, nil
 }
-
-// AllowsSeveralDataIDs reports whether the extents of one object may differ in their DataID. A long download
-// of an earlier release pins only that of its first extent.
-func (c *Client) AllowsSeveralDataIDs() bool { return c.gate.Version() >= format.Version4 }
 
 // scheduledPins are read pins that are taken in the background after pinDelay.
 type scheduledPins struct {

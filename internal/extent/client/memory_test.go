@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/extent"
-	"skerry/internal/format"
 	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testextent"
 )
@@ -29,35 +28,32 @@ func newSlowReader(data []byte, fastSize int) io.Reader {
 
 func TestSlowUploadsDoNotDelayFastOnes(t *testing.T) {
 	data := testbytes.Generate(0, testextent.DataShards*extent.Extent{}.GetUnitSize()+1000)
-	for version := format.Oldest; version <= format.Newest; version++ {
-		for _, fastSize := range []int{0, 400 << 10} {
-			t.Run(fmt.Sprintf("version=%d/fastSize=%d", version, fastSize), func(t *testing.T) {
-				runCluster(t, 0, func(c *testCluster) {
-					c.gateway.gate = format.NewGate(version)
-					stripeBytes := testextent.DiskCount * extent.Extent{Coding: c.gateway.newCoding(0)}.GetUnitSize()
-					c.gateway.writeMemory = newUploadMemory(int64(2 * stripeBytes))
-					uploads := make([][]extent.Extent, 3)
-					var group errgroup.Group
-					for index := range uploads {
-						group.Go(func() (err error) {
-							uploads[index], err = c.writeBody(newSlowReader(data, fastSize), len(data))
-							return err
-						})
-					}
-					time.Sleep(10 * time.Second)
-					startedAt := time.Now()
-					c.writeData(data[:200<<10])
-					fast := c.writeData(data)
-					require.Less(c, time.Since(startedAt), time.Second, "virtual time")
+	for _, fastSize := range []int{0, 400 << 10} {
+		t.Run(fmt.Sprintf("fastSize=%d", fastSize), func(t *testing.T) {
+			runCluster(t, 0, func(c *testCluster) {
+				stripeBytes := testextent.DiskCount * extent.Extent{Coding: c.gateway.newCoding(0)}.GetUnitSize()
+				c.gateway.writeMemory = newUploadMemory(int64(2 * stripeBytes))
+				uploads := make([][]extent.Extent, 3)
+				var group errgroup.Group
+				for index := range uploads {
+					group.Go(func() (err error) {
+						uploads[index], err = c.writeBody(newSlowReader(data, fastSize), len(data))
+						return err
+					})
+				}
+				time.Sleep(10 * time.Second)
+				startedAt := time.Now()
+				c.writeData(data[:200<<10])
+				fast := c.writeData(data)
+				require.Less(c, time.Since(startedAt), time.Second, "virtual time")
 
-					require.NoError(c, group.Wait())
-					for _, extents := range append(uploads, fast) {
-						c.requireSurvivesLoss(extents, data)
-					}
-					require.Zero(c, c.gateway.writeMemory.slowBytes.Load())
-				})
+				require.NoError(c, group.Wait())
+				for _, extents := range append(uploads, fast) {
+					c.requireSurvivesLoss(extents, data)
+				}
+				require.Zero(c, c.gateway.writeMemory.slowBytes.Load())
 			})
-		}
+		})
 	}
 }
 

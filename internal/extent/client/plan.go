@@ -3,7 +3,6 @@ package client
 import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/extent"
-	"skerry/internal/format"
 	"skerry/internal/format/diskset"
 	"skerry/internal/storage/container"
 )
@@ -18,8 +17,7 @@ const (
 	smallObjectShardSize  = 5 * extent.BlockSize
 	// minObjectDataShards avoids replication, which would take ParityCount+2 times the space.
 	minObjectDataShards = 2
-	// wideShardSize applies where space counts more than seeks: to parts, which are most of the
-	// bytes, and to format.Version1, whose extents occupy every disk however few data shards they have.
+	// wideShardSize applies where space counts more than seeks: to parts, which are most of the bytes.
 	wideShardSize = 2 * extent.BlockSize
 	// spareShardCount lets a write finish without its slowest disk.
 	spareShardCount = 1
@@ -28,9 +26,6 @@ const (
 )
 
 func (c *Client) newCoding(set int) extent.Coding {
-	if c.gate.Version() == format.Version1 {
-		return extent.Coding{}
-	}
 	return extent.Coding{Code: extent.CodeReedSolomon, Set: set, UnitSize: c.unitSize}
 }
 
@@ -46,7 +41,7 @@ func computeMaxDataShards(geometry topology.Geometry, writableCount int) int {
 
 // OmitsAbsentDisks reports whether all extents that are written while a disk is away are narrow, and so give it only a placeholder.
 func (c *Client) OmitsAbsentDisks() bool {
-	return c.geometry.DiskCount >= minDisksForWideSpare && c.gate.Version() != format.Version1
+	return c.geometry.DiskCount >= minDisksForWideSpare
 }
 
 // chooseDataShards returns the data shard count, before its upper limit, of an extent that is one
@@ -68,12 +63,11 @@ func (w *stripeWriter) planExtent(size int, endsBody bool) extent.Extent {
 		return e
 	}
 	geometry := w.client.geometry
-	e.StartsGroup = e.Code != extent.CodeVersion1 && w.partNumber%container.GroupLength == 1
+	e.StartsGroup = w.partNumber%container.GroupLength == 1
 	e.DataShards = w.maxDataShards
 	if endsBody {
-		isWide := e.Code == extent.CodeVersion1 || w.isWide
 		unitCount := extent.DivideRoundingUp(size, e.GetUnitSize())
-		e.DataShards = min(e.DataShards, max(unitCount, chooseDataShards(geometry, size, isWide)))
+		e.DataShards = min(e.DataShards, max(unitCount, chooseDataShards(geometry, size, w.isWide)))
 	}
 	// The parts of a group share a rotation, so that the shards that are adjacent on a disk are all data or
 	// all parity. The data of the next group continues on the next disk, so that a download loads all equally.
@@ -81,7 +75,7 @@ func (w *stripeWriter) planExtent(size int, endsBody bool) extent.Extent {
 	e.Rotation = (int(w.dataID[0]) + groupIndex*e.DataShards) % geometry.DiskCount
 
 	shardCount := e.DataShards + geometry.ParityCount + spareShardCount
-	if e.Code != extent.CodeVersion1 && shardCount < geometry.DiskCount && shardCount <= w.writable.Count() {
+	if shardCount < geometry.DiskCount && shardCount <= w.writable.Count() {
 		for position := e.Rotation; e.Members.Count() < shardCount; position++ {
 			e.Members |= w.writable & diskset.MaskOf(position%geometry.DiskCount)
 		}

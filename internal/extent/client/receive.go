@@ -123,7 +123,7 @@ func (w *stripeWriter) receiveStripe(ctx context.Context, source *bodySource) (s
 	expectedDuration := prefixDuration * time.Duration(sizeLimit/len(prefix))
 	isSlow := expectedDuration > slowStripeDuration
 	isAcquired := false
-	if expectedDuration <= maxStripeDuration || w.extent.Code == extent.CodeVersion1 {
+	if expectedDuration <= maxStripeDuration {
 		isAcquired, err = w.acquireFullStripe(ctx, int64(encodedSize), isSlow)
 		if err != nil {
 			source.unread(prefix) // for errRestartExtent
@@ -131,7 +131,7 @@ func (w *stripeWriter) receiveStripe(ctx context.Context, source *bodySource) (s
 		}
 	}
 	if !isAcquired {
-		if w.extent.Size == 0 && w.extent.Code != extent.CodeVersion1 {
+		if w.extent.Size == 0 {
 			w.extent.UnitSize = extent.BlockSize // makes prefix a full stripe
 		}
 		return w.copyShortStripe(ctx, source, prefix)

@@ -9,7 +9,6 @@ import (
 	"skerry/internal/base/stall"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent/message"
-	"skerry/internal/format"
 )
 
 const (
@@ -32,8 +31,7 @@ func (c *Client) retryAfterStall(ctx context.Context, write func() error) error 
 	for {
 		err := write()
 		isUnanswered := errors.Is(err, transport.ErrDisconnected) || errors.Is(err, transport.ErrTimeout)
-		// An earlier release counts the bytes of a repeated write twice.
-		mayRepeat := errors.Is(err, transport.ErrNotSent) || isUnanswered && c.gate.Version() >= format.Version4
+		mayRepeat := errors.Is(err, transport.ErrNotSent) || isUnanswered
 		if !mayRepeat || !isReconnecting(c.transport.Clock().Stalls()) || !clock.Sleep(ctx, message.PollInterval) {
 			return err
 		}

@@ -110,7 +110,7 @@ func (b *balancer) recordReport(report message.SourceReport) {
 // acquireDecoder returns the next in turn of the sources that are decoding the fewest batches, so that a
 // slow server gets fewer. The caller must pass it to releaseDecoder.
 func (b *balancer) acquireDecoder() (decoder int, found bool) {
-	candidates := b.findSources() & findCapablePeers(b.set)
+	candidates := b.findSources() & findResponsivePeers(b.set)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for step := range b.set.DiskCount {

@@ -103,7 +103,7 @@ func (r *Reconstructor) offerBatch(ctx context.Context, set *quorum.Set, batch m
 	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
 	defer cancel()
 	request := batch.AppendTo(r.caller.NewRequest(set.Index))
-	candidates := (findCapablePeers(set) | diskset.MaskOf(set.Position)) &^ diskset.MaskOf(batch.Requester)
+	candidates := (findResponsivePeers(set) | diskset.MaskOf(set.Position)) &^ diskset.MaskOf(batch.Requester)
 	var replies [diskset.MaxDiskCount][]byte
 	worker.RunConcurrently(slices.Collect(candidates.Positions()), set.DiskCount, func(_, position int) {
 		// A disk that does not answer repairs its shards itself.

@@ -21,7 +21,6 @@ import (
 	"skerry/internal/extent/fetch"
 	"skerry/internal/extent/localshard"
 	"skerry/internal/extent/message"
-	"skerry/internal/format"
 	"skerry/internal/format/diskset"
 )
 
@@ -57,14 +56,9 @@ func (r *Reconstructor) RepairShard(ctx context.Context, target localshard.Disk,
 	return r.RepairShards(ctx, target, []Item{{Extent: e}}, Options{})[0]
 }
 
-// findCapablePeers returns the other disks of set whose servers answer, and know the methods of a RepairBatch.
-func findCapablePeers(set *quorum.Set) (peers diskset.Mask) {
-	for position := range set.ResponsivePositions().Positions() {
-		if position != set.Position && set.Transport.Protocol(set.Servers[position]) >= format.Protocol5 {
-			peers |= diskset.MaskOf(position)
-		}
-	}
-	return peers
+// findResponsivePeers returns the other disks of set whose servers answer.
+func findResponsivePeers(set *quorum.Set) diskset.Mask {
+	return set.ResponsivePositions() &^ diskset.MaskOf(set.Position)
 }
 
 func (r *Reconstructor) countRepaired(target localshard.Disk, e extent.Extent) {

@@ -6,15 +6,12 @@ import (
 
 	"skerry/internal/extent/localshard"
 	"skerry/internal/extent/message"
-	"skerry/internal/format"
 	"skerry/internal/storage/disk"
 )
 
 const (
 	// maxUploadCount bounds one disk's uncommitted shards and the space that they reserve.
 	maxUploadCount = 16 << 10
-	// maxVersion1UploadCount is lower, because each shard then holds a file descriptor.
-	maxVersion1UploadCount = 2048
 )
 
 // shardUpload is a shard that arrives in several writes. One goroutine owns its file.
@@ -59,11 +56,7 @@ func (s *Server) openUpload(local *diskState, target localshard.Disk, id disk.Ex
 	if upload, found := local.uploads[id]; found {
 		return upload, nil
 	}
-	limit := maxUploadCount
-	if target.Store.FormatVersion() == format.Version1 {
-		limit = maxVersion1UploadCount
-	}
-	if len(local.uploads) >= limit {
+	if len(local.uploads) >= maxUploadCount {
 		return nil, disk.ErrBusy
 	}
 	if local.abortedIDs.contains(id) {

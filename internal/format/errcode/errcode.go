@@ -51,7 +51,7 @@ const (
 	HolderDeclined      Code = 75
 	TicketExpired       Code = 76
 	PredecessorReplaced Code = 77
-	// RevisionOverwritten replaces PreconditionFailed for record.ErrOverwritten, from format version 4.
+	// RevisionOverwritten replaces PreconditionFailed for record.ErrOverwritten.
 	RevisionOverwritten Code = 78
 )
 

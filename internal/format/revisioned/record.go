@@ -31,7 +31,7 @@ const (
 	NoShard
 	// Essential lets a Put use the reserve, for a copy that reads or votes depend on. It is not stored.
 	Essential
-	// HasBody denotes a revision whose stored bytes are all its data shards, not one shard. It needs format.Version2.
+	// HasBody denotes a revision whose stored bytes are all its data shards, not one shard.
 	HasBody
 )
 

@@ -17,7 +17,7 @@ import (
 func TestCursorIsNotStoredPastUnstoredRepair(t *testing.T) {
 	// The disk has space for a cursor, but not for a long repair queue.
 	fs := faultfs.WithDiskUsage(vfs.NewMem(), func() vfs.DiskUsage { return vfs.DiskUsage{TotalBytes: 4 << 20, AvailBytes: 2 << 20} })
-	store := teststore.Open(t, fs, format.Version1)
+	store := teststore.Open(t, fs, format.Newest)
 	queue, err := repairqueue.Load(store)
 	require.NoError(t, err)
 	f := &Follower{localDisk: localDisk{store: store}, queue: queue}

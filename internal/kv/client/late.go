@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"skerry/internal/format"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -24,8 +23,6 @@ type WriteRules struct {
 	MustBeFresh bool
 	// SentAfter is zero, or the creation time of something that the request names. It needs no client's clock.
 	SentAfter time.Time
-	// ChangedAt is zero, or a time until which the key may have changed without a record of that.
-	ChangedAt time.Time
 	// FindChangeTime, if set, returns the time of the latest change that the write must
 	// not undo and that the start time of current, the key's revision, does not show.
 	FindChangeTime func(ctx context.Context, current record.Value) (time.Time, error)
@@ -128,7 +125,7 @@ func (w *ClientWrite) limitRequest(ctx context.Context, writeRoute *route, reque
 		return err
 	}
 	// Any other write is small, and may be speculative or stand for others that began later. Its ModTime serves as its start.
-	if (request.Write.Confirm != nil || request.Write.KeepModTime) && w.client.gate.Version() >= format.Version4 {
+	if request.Write.Confirm != nil || request.Write.KeepModTime {
 		request.MinAge = new(min(w.request.GetHeaderAge(), w.client.tombstoneAge))
 	}
 	return w.checkAllowingRetry(ctx, request.Write.ETag, func() (err error) {
@@ -201,11 +198,8 @@ func (w *ClientWrite) readPredecessor(ctx context.Context, route route) (*protoc
 	return &protocol.Predecessor{Revision: reply.Value.Revision, Token: reply.Token}, w.checkModTime(modTime)
 }
 
-// includeChangeTime returns the latest of modTime, ChangedAt and the FindChangeTime of current.
+// includeChangeTime returns the later of modTime and the FindChangeTime of current.
 func (w *ClientWrite) includeChangeTime(ctx context.Context, current record.Value, modTime time.Time) (time.Time, error) {
-	if w.ChangedAt.After(modTime) {
-		modTime = w.ChangedAt
-	}
 	if w.FindChangeTime == nil {
 		return modTime, nil
 	}

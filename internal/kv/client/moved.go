@@ -10,7 +10,6 @@ import (
 	"skerry/internal/base/fair"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/topology"
-	"skerry/internal/format"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/format/rpc"
@@ -171,7 +170,6 @@ func (c *Client) announceOverwrite(ctx context.Context, key record.Key) {
 	if role != protocol.Importer {
 		return
 	}
-	if source := c.sets.Get(move.Source); source.Transport.GetFormatVersion() >= format.Version4 {
-		source.Notify(source.AllPositions(), rpc.AnnounceOverwrite, wire.AppendString(source.AppendPrefix(nil), key.Name), false)
-	}
+	source := c.sets.Get(move.Source)
+	source.Notify(source.AllPositions(), rpc.AnnounceOverwrite, wire.AppendString(source.AppendPrefix(nil), key.Name), false)
 }

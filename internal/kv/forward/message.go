@@ -73,7 +73,7 @@ type Request struct {
 	ExpiresAt time.Duration
 	// Predecessor, if set, is the only revision that the write may replace.
 	Predecessor *protocol.Predecessor
-	// MinAge, if set, is a lower bound of the time since the client began the write. It needs format.Version4.
+	// MinAge, if set, is a lower bound of the time since the client began the write.
 	MinAge *time.Duration
 }
 
@@ -100,7 +100,6 @@ func (r *Request) encode(b []byte, expiry clock.PeerTime) (head, data []byte) {
 		b = wire.AppendUvarint(b, r.Identity.OldestPendingOfKey)
 	}
 	if r.Kind == Rewrite {
-		// A holder of format.Protocol4 ignores these bytes.
 		b = message.AppendRevision(b, r.Known.Revision)
 		return wire.AppendInt(b, len(r.Known.Data)), r.Known.Data
 	}

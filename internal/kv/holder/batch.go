@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"skerry/internal/format"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
@@ -71,7 +70,7 @@ func (k *keyState) answerFromLatest(held *heldLock, batch []*operation, isFresh 
 // newRewrite returns the next revision of a key that no write has changed.
 func (k *keyState) newRewrite(held *heldLock) *record.State {
 	next := *held.latest
-	if next.Revision.IsZero() && k.holder.gate.Version() >= format.Version4 {
+	if next.Revision.IsZero() {
 		next.MarkAsAbsence(held.importedAt)
 	}
 	return &next

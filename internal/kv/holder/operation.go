@@ -6,7 +6,6 @@ import (
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/cluster/transport"
-	"skerry/internal/format"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
@@ -125,7 +124,7 @@ func (k *keyState) answerOperation(held *heldLock, state *record.State, op *oper
 	case op.Kind == forward.Write && op.conditionErr != nil:
 		reply.Err = op.conditionErr
 		isOverwritten := errors.Is(reply.Err, record.ErrPreconditionFailed) && state.Overwritten.Contains(op.Write.Condition.IfRevision)
-		if isOverwritten && k.holder.gate.Version() >= format.Version4 {
+		if isOverwritten {
 			reply.Err = errcode.RevisionOverwritten
 		}
 	case op.Kind == forward.Write:

@@ -6,7 +6,6 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
-	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 )
 
@@ -19,9 +18,6 @@ type retention struct {
 
 // shareRetainedPins passes the retained pins to a lock server that may have restarted. Their holders cannot restore them.
 func (m *Manager) shareRetainedPins(server int) {
-	if m.transport.GetFormatVersion() < format.Version4 {
-		return
-	}
 	var messages [][]byte
 	m.pins.mutex.Lock()
 	for pin, retained := range m.pins.retained {

@@ -60,7 +60,7 @@ type Value struct {
 }
 
 // GetStartTime returns a time after which no client's write began that v contains or has replaced.
-// Before format.Version4, that omits the writes with KeepModTime.
+// A value from before format.Version4 omits the writes with KeepModTime.
 func (v *Value) GetStartTime() time.Time { return cmp.Or(v.StartTime, v.ModTime) }
 
 // Condition guards a Write. An empty field is not checked, and "*" matches any ETag.

@@ -62,7 +62,7 @@ func TestUnmarkedRevisionIsDamageOnlyAfterRepeatedAttempt(t *testing.T) {
 }
 
 func TestEntriesAndOverflowSurviveRestart(t *testing.T) {
-	for _, version := range []format.Version{format.Version1, format.Version2} {
+	for _, version := range []format.Version{format.OldestWritable, format.Newest} {
 		store := teststore.Open(t, vfs.NewMem(), version)
 		queue := loadQueue(t, store)
 		queue.Add(Item{Kind: Extents, Key: "one"}, selectID(1))
@@ -77,7 +77,6 @@ func TestEntriesAndOverflowSurviveRestart(t *testing.T) {
 			queue.Remove(*queue.entries[kind]["0"])
 		}
 		require.NoError(t, queue.Save())
-		assert.Equal(t, version == format.Version1, store.State(stateName) == nil)
 
 		queue = loadQueue(t, store)
 		assert.Equal(t, Capacity, queue.CountPending(Record))
@@ -87,10 +86,23 @@ func TestEntriesAndOverflowSurviveRestart(t *testing.T) {
 	}
 }
 
+func TestQueueOfFormatVersion1IsLoaded(t *testing.T) {
+	store := teststore.Open(t, vfs.NewMem(), format.Newest)
+	id := disk.ExtentID{1}
+	require.NoError(t, store.SetState(version1RecordStateName, []byte("\x01\x01\x03key\x01")))
+	require.NoError(t, store.SetState(version1ExtentsStateName, append([]byte("\x01\x00\x02\x03all\x01\x00\x03one\x00\x01"), id[:]...)))
+	queue := loadQueue(t, store)
+	assert.Contains(t, queue.entries[Record], "key")
+	assert.Equal(t, 2, queue.CountPending(Record), "the entry and the overflow")
+	assert.Equal(t, 2, queue.CountPending(Extents))
+	assert.Equal(t, selectID(1), queue.entries[Extents]["one"].Verify)
+	assert.Equal(t, Selection{IncludesAll: true}, queue.entries[Extents]["all"].Verify)
+}
+
 func FuzzLoad(f *testing.F) {
 	f.Add([]byte("\x01\x01\x03key"), []byte("\x01\x00\x01\x03key\x01\x00"))
 	f.Add([]byte("\x01\x05"), []byte{})
-	store := teststore.Open(f, vfs.NewMem(), format.Version1)
+	store := teststore.Open(f, vfs.NewMem(), format.Newest)
 	f.Fuzz(func(t *testing.T, records, extents []byte) {
 		if errors.Join(store.SetState(version1RecordStateName, records), store.SetState(version1ExtentsStateName, extents)) != nil {
 			t.Skip("the store is busy")

@@ -17,10 +17,10 @@ import (
 	"skerry/internal/storage/volume"
 )
 
-// stateName holds the queue from format.Version2 on: the format version as one byte, then a queuepb.Queue.
+// stateName holds the queue: format.Version2 as one byte, then a queuepb.Queue.
 const stateName = "repair/queue"
 
-// summaryStateName holds, from format.Version4 on, the queue with overflows in place of its entries.
+// summaryStateName holds the queue with overflows in place of its entries.
 // Unlike stateName, it survives damage to the log.
 const summaryStateName = "repair/queue-summary"
 
@@ -89,18 +89,14 @@ func (q *Queue) Save() (err error) {
 	if q.store.Volume.GetAvailableLogSpace(volume.NewData) < reserve/2 && int64(proto.Size(stored)) > reserve/256 {
 		stored = replaceEntriesWithOverflows(stored)
 	}
-	if q.store.FormatVersion() == format.Version1 {
-		err = writeVersion1(q.store, stored)
-	} else {
-		err = errors.Join(q.saveSummary(stored), q.store.SetState(stateName, encodeState(stored)))
-	}
+	err = errors.Join(q.saveSummary(stored), q.store.SetState(stateName, encodeState(stored)))
 	q.isDirty = err != nil
 	return err
 }
 
 func (q *Queue) saveSummary(stored *queuepb.Queue) error {
 	summary := encodeState(replaceEntriesWithOverflows(stored))
-	if q.store.FormatVersion() < format.Version4 || bytes.Equal(summary, q.store.State(summaryStateName)) {
+	if bytes.Equal(summary, q.store.State(summaryStateName)) {
 		return nil
 	}
 	return q.store.SetRetainedState(summaryStateName, summary)

@@ -12,7 +12,6 @@ import (
 	"skerry/internal/base/stall"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
-	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/record"
 )
@@ -121,7 +120,7 @@ func (r *Refusals) recordAttempt(ctx context.Context, request *Request, fingerpr
 	message = wire.AppendUint64(message, uint64(request.arrival.Age()))
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
-	recorder := r.transport.SelectResponsiveServer(fingerprint, format.Protocol5)
+	recorder := r.transport.SelectResponsiveServer(fingerprint)
 	reply, err := r.transport.Call(ctx, recorder, transport.Small, rpc.RecordRefusal, message)
 	return err == nil && wire.NewDecoder(reply).Bool()
 }

@@ -2,7 +2,6 @@ package voter
 
 import (
 	"skerry/internal/base/buffer"
-	"skerry/internal/format"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
@@ -16,7 +15,7 @@ import (
 // KeepsBody reports whether the disk should store the body of the key name.
 func (v *Voter) KeepsBody(name string) bool {
 	isPreferred := protocol.FindPartition(v.set.Index, name, v.set.AllPositions()) == v.set.Position
-	return isPreferred && v.set.InlineDataShards() > 1 && v.store.FormatVersion() >= format.Version2
+	return isPreferred && v.set.InlineDataShards() > 1
 }
 
 // RestoreBody replaces this server's shard of the committed value by its body, if

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/cluster/topology"
-	"skerry/internal/format"
 	"skerry/internal/maintenance/diskcopy"
 	"skerry/internal/server"
 	"skerry/internal/storage/volume"
@@ -24,7 +23,7 @@ func TestBindingActivatesTheCopyAndStopsItsOriginal(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		c := testnode.Start(t, testnode.Options{ServerCount: 4, DisksPerServer: 1})
 		node := c.Nodes[0]
-		source := &diskcopy.Source{FS: c.FS(0), Disks: node.Disks, LayoutRecord: node.LayoutRecord, Pacer: node.Pacer, Gate: node.Gate}
+		source := &diskcopy.Source{FS: c.FS(0), Disks: node.Disks, LayoutRecord: node.LayoutRecord, Pacer: node.Pacer}
 		suspension, err := source.Suspend(t.Context(), diskcopy.SuspendRequest{Disks: []int{0}})
 		require.NoError(t, err)
 		closed := suspension.Disks[0]
@@ -60,7 +59,7 @@ func TestActivationDeletesOnlyUnfinishedCopies(t *testing.T) {
 			testdisk.WriteTestFile(t, fs, path+"/log/0000000000000000.log", []byte("content"))
 		}
 		testdisk.WriteTestFile(t, fs, "/foreign/log/access.log", nil)
-		source := &diskcopy.Source{FS: c.FS(0), Disks: node.Disks, LayoutRecord: node.LayoutRecord, Pacer: node.Pacer, Gate: node.Gate}
+		source := &diskcopy.Source{FS: c.FS(0), Disks: node.Disks, LayoutRecord: node.LayoutRecord, Pacer: node.Pacer}
 		suspension, err := source.Suspend(t.Context(), diskcopy.SuspendRequest{Disks: []int{0}})
 		require.NoError(t, err)
 		require.NoError(t, volume.StageImageIdentity(fs, "/bound", suspension.Disks[0].Identity))
@@ -85,7 +84,7 @@ func TestActivationDeletesOnlyUnfinishedCopies(t *testing.T) {
 func convertToCopy(t *testing.T, c *testnode.Cluster, machineID string) {
 	node, machine := c.Nodes[0], c.Topology.Servers[0].Machine
 	source := &diskcopy.Source{
-		FS: c.FS(0), Disks: node.Disks, LayoutRecord: node.LayoutRecord, Pacer: node.Pacer, Gate: node.Gate, Fingerprint: machine.ComputeFingerprint(machineID),
+		FS: c.FS(0), Disks: node.Disks, LayoutRecord: node.LayoutRecord, Pacer: node.Pacer, Fingerprint: machine.ComputeFingerprint(machineID),
 	}
 	suspension, err := source.Suspend(t.Context(), diskcopy.SuspendRequest{Disks: []int{0}})
 	require.NoError(t, err)
@@ -100,20 +99,18 @@ func convertToCopy(t *testing.T, c *testnode.Cluster, machineID string) {
 
 func TestReplacedMachineIsRecognizedByItsMachineID(t *testing.T) {
 	for _, test := range []struct {
-		version              format.Version
 		successorID, emptyID string
 		isRefused            bool
 	}{
-		{format.Version4, "new", "old", true},
-		{format.Version4, "new", "new", false},
-		{format.Version4, "new", "third", false},
-		{format.Version4, "old", "old", false},
-		{format.Version3, "new", "old", false},
+		{"new", "old", true},
+		{"new", "new", false},
+		{"new", "third", false},
+		{"old", "old", false},
 	} {
 		virtualtime.Test(t, func(t *testing.T) {
 			machineID := "old"
 			c := testnode.Start(t, testnode.Options{
-				ServerCount: 4, FormatVersion: test.version, Configure: func(options *server.NodeOptions) { options.MachineID = machineID },
+				ServerCount: 4, Configure: func(options *server.NodeOptions) { options.MachineID = machineID },
 			})
 			isRefused := func(id string) bool {
 				machineID = id

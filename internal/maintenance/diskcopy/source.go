@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/cluster/topology"
-	"skerry/internal/format"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/storage/localdisk"
 	"skerry/internal/storage/volume"
@@ -36,7 +35,6 @@ type Source struct {
 	Disks        *localdisk.Manager
 	LayoutRecord topology.Updater
 	Pacer        *pace.Pacer
-	Gate         *format.Gate
 	Logger       *slog.Logger
 
 	// mutex guards suspension.
@@ -157,21 +155,14 @@ func (s *Source) Resume(ctx context.Context, request ResumeRequest) error {
 		}
 	}
 	_, err := s.LayoutRecord.Update(ctx, func(draft *topology.Topology) error {
-		if s.Gate.Version() >= format.Version3 {
-			draft.Servers[s.Self].RecordReplacedAddress()
-		}
-		if s.Gate.Version() >= format.Version4 {
-			draft.Servers[s.Self].RecordReplacedMachine(s.Fingerprint)
-		}
+		draft.Servers[s.Self].RecordReplacedAddress()
+		draft.Servers[s.Self].RecordReplacedMachine(s.Fingerprint)
 		return draft.ReplaceMachine(s.Self, request.Machine, request.Replacements)
 	})
 	return err
 }
 
 func (s *Source) findDisk(index int) (localdisk.Status, error) {
-	if err := s.Gate.Require(format.Version2, "copying disks"); err != nil {
-		return localdisk.Status{}, err
-	}
 	disks := s.Disks.ListDisks()
 	if index < 0 || index >= len(disks) {
 		return localdisk.Status{}, fmt.Errorf("disk index=%d is outside 0 to %d", index, len(disks)-1)

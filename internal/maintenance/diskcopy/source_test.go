@@ -27,7 +27,7 @@ func TestSuspendedDisksReturnToServiceWithoutTheTarget(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		c := testnode.Start(t, testnode.Options{ServerCount: 4})
 		node := c.Nodes[0]
-		source := &diskcopy.Source{FS: c.FS(0), Disks: node.Disks, LayoutRecord: node.LayoutRecord, Pacer: node.Pacer, Gate: node.Gate}
+		source := &diskcopy.Source{FS: c.FS(0), Disks: node.Disks, LayoutRecord: node.LayoutRecord, Pacer: node.Pacer}
 		suspension, err := source.Suspend(t.Context(), diskcopy.SuspendRequest{Disks: []int{0}})
 		require.NoError(t, err)
 		time.Sleep(20 * time.Second)
@@ -54,7 +54,7 @@ func TestFileIsSentWithoutItsBadSectorUnlessTheDiskIsUnreadable(t *testing.T) {
 		sectors := &faultfs.BadSectors{}
 		sectors.Add(path, sectorSize)
 		fs := faultfs.NewWithBadSectors(c.FS(0), sectors)
-		source := &diskcopy.Source{FS: fs, Disks: node.Disks, Pacer: node.Pacer, Gate: node.Gate, Logger: slog.New(slog.DiscardHandler)}
+		source := &diskcopy.Source{FS: fs, Disks: node.Disks, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler)}
 
 		var sent bytes.Buffer
 		require.NoError(t, source.SendFile(t.Context(), 0, name, &sent))
@@ -90,7 +90,7 @@ func TestErrorOfACopyTakesOnlyADeadDriveOffline(t *testing.T) {
 			time.Sleep(time.Minute) // The periodic sweep ends, or pauses for days.
 			node := c.Nodes[0]
 			testdisk.WriteTestFile(t, c.FS(0), testnode.DiskPath(0)+"/"+name, []byte("content"))
-			source := &diskcopy.Source{FS: fs, Disks: node.Disks, Pacer: node.Pacer, Gate: node.Gate}
+			source := &diskcopy.Source{FS: fs, Disks: node.Disks, Pacer: node.Pacer}
 			store := node.Disks.ListDisks()[0].Store
 			for _, fault := range test.faults {
 				defer fs.Inject(fault)()

@@ -19,7 +19,6 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/cluster/quorum"
-	"skerry/internal/format"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/storage/disk"
 )
@@ -54,7 +53,6 @@ type Options struct {
 	ListRuleRevisions func(ctx context.Context) (map[string]string, error)
 	// BeginPass starts to apply the current rules of bucket to the keys of set.
 	BeginPass func(ctx context.Context, set int, bucket string) (Pass, error)
-	Gate      *format.Gate
 	Pacer     *pace.Pacer
 	Logger    *slog.Logger
 }
@@ -145,7 +143,7 @@ func (s *Scheduler) reportFailure(ctx context.Context, err error) {
 // refreshJobs keeps one job for each bucket with rules and each set that this server is assigned.
 func (s *Scheduler) refreshJobs(ctx context.Context) error {
 	sets := slices.DeleteFunc(s.options.Sets.ListServing(), func(set *quorum.Set) bool { return !isAssigned(set) })
-	if len(sets) == 0 || s.options.Gate.Version() < format.Version2 {
+	if len(sets) == 0 {
 		s.jobs = nil
 		return nil
 	}

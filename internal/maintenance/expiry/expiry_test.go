@@ -42,7 +42,7 @@ func TestManyIdleBucketsAreScannedOnceUntilMidnight(t *testing.T) {
 		node := testnode.Start(t, testnode.Options{ServerCount: 4}).Nodes[0]
 		var passCount atomic.Int64
 		scheduler := expiry.NewScheduler(expiry.Options{
-			Sets: node.Sets, FindStore: node.Replicas.Store, Gate: node.Gate, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler),
+			Sets: node.Sets, FindStore: node.Replicas.Store, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler),
 			ListRuleRevisions: func(context.Context) (map[string]string, error) { return revisions, nil },
 			BeginPass: func(context.Context, int, string) (expiry.Pass, error) {
 				passCount.Add(1)
@@ -73,7 +73,7 @@ func TestPassThatSpansMidnightIsRepeatedOnce(t *testing.T) {
 		node := testnode.Start(t, testnode.Options{ServerCount: 4}).Nodes[0]
 		var passCount atomic.Int64
 		scheduler := expiry.NewScheduler(expiry.Options{
-			Sets: node.Sets, FindStore: node.Replicas.Store, Gate: node.Gate, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler),
+			Sets: node.Sets, FindStore: node.Replicas.Store, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler),
 			ListRuleRevisions: func(context.Context) (map[string]string, error) { return map[string]string{"bucket": "revision"}, nil },
 			BeginPass: func(context.Context, int, string) (expiry.Pass, error) {
 				passCount.Add(1)
@@ -116,7 +116,7 @@ func TestPassResumesAfterARestartUnlessTheRulesHaveChanged(t *testing.T) {
 			c.WaitUntilHealthy()
 			node := c.Nodes[0]
 			scheduler := expiry.NewScheduler(expiry.Options{
-				Sets: node.Sets, FindStore: node.Replicas.Store, Gate: node.Gate, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler),
+				Sets: node.Sets, FindStore: node.Replicas.Store, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler),
 				ListRuleRevisions: func(context.Context) (map[string]string, error) { return map[string]string{"bucket": revision}, nil },
 				BeginPass: func(context.Context, int, string) (expiry.Pass, error) {
 					return &longPass{visitedPages: &visitedPages}, nil
@@ -146,7 +146,7 @@ func TestRepeatedFailuresAreListedUntilAPassSucceeds(t *testing.T) {
 		node := testnode.Start(t, testnode.Options{ServerCount: 4}).Nodes[0]
 		var isRepaired atomic.Bool
 		scheduler := expiry.NewScheduler(expiry.Options{
-			Sets: node.Sets, FindStore: node.Replicas.Store, Gate: node.Gate, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler),
+			Sets: node.Sets, FindStore: node.Replicas.Store, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler),
 			ListRuleRevisions: func(context.Context) (map[string]string, error) {
 				return map[string]string{"intact": "revision", "damaged": "revision"}, nil
 			},
@@ -187,7 +187,7 @@ func TestServerThatReachesOnlyItsSuccessorIsReplaced(t *testing.T) {
 		node := c.Nodes[1]
 		var passCount atomic.Int64
 		scheduler := expiry.NewScheduler(expiry.Options{
-			Sets: node.Sets, FindStore: node.Replicas.Store, Gate: node.Gate, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler),
+			Sets: node.Sets, FindStore: node.Replicas.Store, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler),
 			ListRuleRevisions: func(context.Context) (map[string]string, error) { return map[string]string{"bucket": "revision"}, nil },
 			BeginPass: func(context.Context, int, string) (expiry.Pass, error) {
 				passCount.Add(1)

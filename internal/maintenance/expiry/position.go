@@ -28,7 +28,7 @@ func (s *Scheduler) loadPosition(key jobKey) string {
 // savePosition reports no failure: expiry may be what frees the space of a full disk.
 func (s *Scheduler) savePosition(key jobKey, position string) {
 	store := s.options.FindStore(key.set)
-	if store == nil || store.FormatVersion() < format.Version4 {
+	if store == nil {
 		return
 	}
 	value := wire.AppendString(wire.AppendString([]byte{byte(format.Version4)}, key.revision), position)

@@ -145,13 +145,13 @@ func (h *healer) measureProgress() Status {
 	return status
 }
 
-// runProgressStep samples the progress while nobody asks for it, and stores it. Format version 1 has no encoding for it.
+// runProgressStep samples the progress while nobody asks for it, and stores it.
 func (h *healer) runProgressStep(context.Context) (time.Duration, error) {
 	h.measureProgress()
 	h.progressMutex.Lock()
 	progress := &healpb.Progress{DoneCost: h.progress.doneCost, IsRebuild: h.isRebuild}
 	h.progressMutex.Unlock()
-	if h.Store.FormatVersion() == format.Version1 || proto.Equal(progress, loadProgress(h.Store)) {
+	if proto.Equal(progress, loadProgress(h.Store)) {
 		return progressInterval, nil
 	}
 	return progressInterval, h.Store.SetState(progressStateName, wire.AppendMessage([]byte{byte(format.Version2)}, progress))

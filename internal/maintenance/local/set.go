@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"skerry/internal/format"
 	"skerry/internal/format/diskset"
 	"skerry/internal/kv/catchup"
 	"skerry/internal/maintenance/pace"
@@ -43,17 +42,7 @@ func (d *Disk) FindLostDisks() (lost diskset.Mask) {
 			lost |= diskset.MaskOf(position)
 		}
 	}
-	return lost | findIncompleteDisks(reports, d.GetSetExtentBytes(), d.findDisksWithoutBacklog())
-}
-
-// findDisksWithoutBacklog returns the disks whose servers would report a large backlog, and do not.
-func (d *Disk) findDisksWithoutBacklog() (found diskset.Mask) {
-	for position := range (d.FindServingDisks() &^ d.Set.RebuildingPositions()).Positions() {
-		if d.Set.Transport.Protocol(d.Set.Servers[position]) >= format.Protocol5 {
-			found |= diskset.MaskOf(position)
-		}
-	}
-	return found
+	return lost | findIncompleteDisks(reports, d.GetSetExtentBytes(), d.FindServingDisks()&^d.Set.RebuildingPositions())
 }
 
 // findIncompleteDisks returns the disks that have far less than setBytes of extents, except withoutBacklog. Those have

@@ -23,7 +23,7 @@ func TestOutdatedServerFollowsTheForwardingPointer(t *testing.T) {
 			require.NoError(t, err)
 		}
 		expected := node.Layout.Current().Epoch
-		outdated := &membership.Record{Layout: topology.NewTracker(c.Topology), Records: node.Records, Gate: node.Gate}
+		outdated := &membership.Record{Layout: topology.NewTracker(c.Topology), Records: node.Records}
 		layout, err := outdated.Refresh(t.Context())
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, layout.Epoch, expected)

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/cluster/topology"
-	"skerry/internal/format"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/membership"
 	"skerry/internal/object/access"
@@ -47,7 +46,7 @@ func TestConcurrentUpdatesSurviveHandoversOfTheRecord(t *testing.T) {
 		var updates errgroup.Group
 		for _, node := range c.Nodes {
 			// Without gossip, each server has to follow the forwarding pointers.
-			record := &membership.Record{Layout: topology.NewTracker(c.Topology), Records: node.Records, Gate: node.Gate}
+			record := &membership.Record{Layout: topology.NewTracker(c.Topology), Records: node.Records}
 			for range updatesPerServer {
 				updates.Go(func() error {
 					_, err := record.Update(t.Context(), func(draft *topology.Topology) error {
@@ -143,15 +142,6 @@ func TestServersThatDoNotRunYetLeaveTheClusterHealthy(t *testing.T) {
 		require.NoError(t, c.RemoveServers(4, 5, 6, 7))
 		require.True(t, c.GetStatus().Layout.Settled)
 		require.Empty(t, c.GetStatus().Problems)
-	})
-}
-
-func TestLayoutCannotChangeBeforeFinalizing(t *testing.T) {
-	virtualtime.Test(t, func(t *testing.T) {
-		c := testnode.Start(t, testnode.Options{ServerCount: groupSize, FormatVersion: format.Version1})
-		_, request := testnode.GrowConfig(t, c.Config, groupSize, 1)
-		_, err := c.Nodes[0].Admin.AddServers(t.Context(), request)
-		require.ErrorIs(t, err, format.ErrNotFinalized)
 	})
 }
 

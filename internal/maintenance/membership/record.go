@@ -11,7 +11,6 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/cluster/topology"
-	"skerry/internal/format"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv"
 	"skerry/internal/kv/record"
@@ -30,7 +29,6 @@ const (
 type Record struct {
 	Layout  *topology.Tracker
 	Records *kv.Store
-	Gate    *format.Gate
 }
 
 // Refresh implements topology.Updater.
@@ -70,9 +68,6 @@ func (r *Record) readNewest(ctx context.Context) (layout *topology.Topology, unc
 
 // Update implements topology.Updater.
 func (r *Record) Update(ctx context.Context, edit func(draft *topology.Topology) error) (*topology.Topology, error) {
-	if err := r.Gate.Require(format.Version2, "changing the layout"); err != nil {
-		return nil, err
-	}
 	backoff := clock.Backoff{Min: minConflictDelay, Max: maxConflictDelay, HasJitter: true}
 	for {
 		newest, unchanged, err := r.readNewest(ctx)
@@ -85,9 +80,7 @@ func (r *Record) Update(ctx context.Context, edit func(draft *topology.Topology)
 		} else if err != nil {
 			return nil, err
 		}
-		if r.Gate.Version() >= format.Version3 {
-			draft.UpdateResizeSlotCount()
-		}
+		draft.UpdateResizeSlotCount()
 		published, err := r.writeDraft(ctx, newest.RecordSet, draft, unchanged)
 		if err == nil {
 			r.Layout.Install(published)

@@ -10,7 +10,6 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
-	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 	"skerry/internal/storage/disk"
 )
@@ -34,14 +33,14 @@ type ledgerList struct {
 // If no server has measured since its start, the ledgers on the local disks count like those of a peer.
 func (e *Enforcer) inheritLedgers(ctx context.Context) {
 	previous := e.current.Load()
-	if e.transport.GetFormatVersion() < format.Version4 || time.Now().Before(previous.overdueTime) {
+	if time.Now().Before(previous.overdueTime) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var sources []ledgerList
 	hasMeasurement := previous.number > 0
-	for _, reply := range e.transport.CallResponsiveServers(ctx, format.Protocol5, rpc.ListQuotaLedgers, nil) {
+	for _, reply := range e.transport.CallResponsiveServers(ctx, rpc.ListQuotaLedgers, nil) {
 		source := decodeLedgers(reply)
 		sources = append(sources, source)
 		hasMeasurement = hasMeasurement || source.isMeasured
@@ -97,10 +96,10 @@ func (e *Enforcer) storeLedgers() {
 	}
 }
 
-// listStores returns the open local disks whose format has ledgersStateName.
+// listStores returns the open local disks.
 func (e *Enforcer) listStores() (stores []*disk.Store) {
 	for _, local := range e.options.ListDisks() {
-		if local.Store != nil && local.Store.FormatVersion() >= format.Version4 {
+		if local.Store != nil {
 			stores = append(stores, local.Store)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"skerry/internal/base/clock"
-	"skerry/internal/format"
 )
 
 const (
@@ -21,8 +20,6 @@ const (
 	propagationDelay = 50 * time.Millisecond
 	// refreshTimeout bounds the wait for a measurement.
 	refreshTimeout = 1500 * time.Millisecond
-	// versionPollInterval is far below refreshTimeout.
-	versionPollInterval = 100 * time.Millisecond
 )
 
 // measurement is the list of quotas at one time.
@@ -39,10 +36,6 @@ type measurement struct {
 }
 
 func (e *Enforcer) measureBuckets(ctx context.Context) (delay time.Duration, err error) {
-	// A server starts at its cluster's initial version. To list no quota then would suspend the quotas for an interval.
-	if e.transport.GetFormatVersion() < format.Version2 {
-		return versionPollInterval, nil
-	}
 	previous := e.current.Load()
 	next := &measurement{number: e.startedCount.Add(1), ledgers: map[string]*ledger{}, replaced: make(chan struct{}), listTime: time.Now().UnixMilli()}
 	limits, err := e.options.ListQuotas(ctx)
@@ -138,9 +131,6 @@ func (e *Enforcer) requestExactMeasurement() (number uint64) {
 
 // WaitUntilLoaded asks the peers for their ledgers, and waits up to refreshTimeout for the first measurement.
 func (e *Enforcer) WaitUntilLoaded(ctx context.Context) {
-	if e.transport.GetFormatVersion() < format.Version2 {
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	e.inheritLedgers(ctx)

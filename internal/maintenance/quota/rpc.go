@@ -12,7 +12,6 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
-	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 )
 
@@ -25,7 +24,7 @@ const (
 
 // selectCoordinator skips the peers that cannot measure.
 func (e *Enforcer) selectCoordinator(bucket string) int {
-	candidates := e.transport.ListResponsiveServers(format.Protocol5)
+	candidates := e.transport.ListResponsiveServers()
 	for {
 		server := e.transport.SelectServer(candidates, xxh3.HashString(bucket))
 		if server == e.transport.Self() || !e.sets.IsServerCutOff(server) {
@@ -99,9 +98,6 @@ func (e *Enforcer) sumActiveBytes(ctx context.Context) map[string]int64 {
 	replies := make([][]byte, e.transport.CountServers())
 	var calls sync.WaitGroup
 	for server := range replies {
-		if server != e.transport.Self() && e.transport.Protocol(server) < format.Protocol5 {
-			continue
-		}
 		timeout := callTimeout
 		if e.transport.Health().IsSilent(server) {
 			timeout = propagationDelay // A gateway that has just resumed, and confirms a write, still counts as silent.

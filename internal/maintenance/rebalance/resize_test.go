@@ -32,8 +32,8 @@ func (f *fixture) sumWrittenBytes() (writtenBytes int) {
 	return writtenBytes
 }
 
-func TestDataOfTheFirstFormatMovesToNewServers(t *testing.T) {
-	runWithCluster(t, testnode.Options{DisksPerServer: 2, FormatVersion: format.Version1}, func(f *fixture) {
+func TestDataOfThePreviousFormatMovesToNewServers(t *testing.T) {
+	runWithCluster(t, testnode.Options{DisksPerServer: 2, FormatVersion: format.OldestWritable}, func(f *fixture) {
 		first, last := testbytes.Generate(1, codec.MinPartBytes), testbytes.Generate(2, 1000)
 		contents := map[string][]byte{"multipart": slices.Concat(first, last)}
 		f.completeUpload(f.uploadParts("multipart", first, last))

@@ -14,7 +14,6 @@ import (
 	"skerry/internal/base/fair"
 	"skerry/internal/extent"
 	extentclient "skerry/internal/extent/client"
-	"skerry/internal/format"
 	"skerry/internal/format/recordname"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/catchup"
@@ -118,7 +117,7 @@ func (t *Transcoder) isSpaceNeeded() bool {
 // isSetComplete reports whether every disk can store a shard, and no rebuild needs the disks' time.
 func (t *Transcoder) isSetComplete() bool {
 	usable := t.FindServingDisks() & t.Set.WritablePositions() &^ t.FindLostDisks()
-	return usable == t.Set.AllPositions() && t.IsVoting() && t.Store.FormatVersion() > format.Version1
+	return usable == t.Set.AllPositions() && t.IsVoting()
 }
 
 func (t *Transcoder) isCandidate(name string, revisions []revisioned.Record) bool {

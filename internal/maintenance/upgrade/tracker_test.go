@@ -10,14 +10,14 @@ import (
 )
 
 func TestPeersMustKnowARevealedDiskVersionBeforeTheGateReachesIt(t *testing.T) {
-	prepared := format.Versions{Disk: format.Version4, Cluster: format.Version3}
-	active := format.Versions{Disk: format.Version4, Cluster: format.Version4}
+	prepared := format.Versions{Disk: format.Version5, Cluster: format.Version4}
+	active := format.Versions{Disk: format.Version5, Cluster: format.Version5}
 	for _, isActiveAStep := range []bool{false, true} {
-		gate := format.NewGate(format.Version3)
+		gate := format.NewGate(format.Version4)
 		tracker := NewVersionTracker(gate, slog.New(slog.DiscardHandler))
 		var requiredVersions []format.Version
 		tracker.InformPeers = func(announced format.Versions, requiredDisk format.Version) {
-			require.Equal(t, format.Version3, gate.Version())
+			require.Equal(t, format.Version4, gate.Version())
 			require.True(t, announced.Includes(prepared))
 			requiredVersions = append(requiredVersions, requiredDisk)
 		}
@@ -27,6 +27,6 @@ func TestPeersMustKnowARevealedDiskVersionBeforeTheGateReachesIt(t *testing.T) {
 		} else {
 			tracker.RaiseVersions(active)
 		}
-		require.Equal(t, []format.Version{format.Version3, format.Version4}, requiredVersions)
+		require.Equal(t, []format.Version{format.Version4, format.Version5}, requiredVersions)
 	}
 }

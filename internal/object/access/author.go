@@ -6,20 +6,14 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"strings"
-
-	"skerry/internal/format"
 )
 
-// GetAuthorID returns the ID under which a stored document names key as its author, or "" before format.Version4.
+// GetAuthorID returns the ID under which a stored document names key as its author.
 func (s *KeyStore) GetAuthorID(key *Key) string {
-	switch {
-	case s.store.keyring.gate.Version() < format.Version4:
-		return ""
-	case key.IsRoot:
+	if key.IsRoot {
 		return s.computeRootAuthorID(key)
-	default:
-		return key.ID
 	}
+	return key.ID
 }
 
 // computeRootAuthorID covers the secret, because an operator may use the ID of a root key again.

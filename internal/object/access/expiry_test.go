@@ -6,11 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format"
 	"skerry/internal/object/access"
-	"skerry/internal/object/access/policy"
 	"skerry/internal/testutil/testnode"
-	"skerry/internal/testutil/virtualtime"
 )
 
 func TestKeyExpiresOnEveryServer(t *testing.T) {
@@ -24,20 +21,5 @@ func TestKeyExpiresOnEveryServer(t *testing.T) {
 		requireLookupResult(t, cluster, key, access.ErrUnknownKey)
 		_, err = cluster.Nodes[0].Keys.CreateKey(t.Context(), request)
 		require.ErrorIs(t, err, access.ErrInvalidKey)
-	})
-}
-
-// The encoding of format version 1 would store these keys without their restrictions.
-func TestRestrictedKeysNeedAFinalizedUpgrade(t *testing.T) {
-	virtualtime.Test(t, func(t *testing.T) {
-		cluster := testnode.Start(t, testnode.Options{ServerCount: 4, FormatVersion: format.Version1})
-		for _, request := range []access.CreateRequest{
-			{Role: access.Monitor},
-			{Role: access.ReadWrite, Policy: &policy.Policy{}},
-			{Role: access.ReadWrite, Expires: time.Now().Add(time.Hour)},
-		} {
-			_, err := cluster.Nodes[0].Keys.CreateKey(t.Context(), request)
-			require.ErrorIs(t, err, format.ErrNotFinalized)
-		}
 	})
 }

@@ -7,8 +7,6 @@ import (
 	"encoding/base32"
 	"regexp"
 	"slices"
-
-	"skerry/internal/format"
 )
 
 // A key ID is a prefix, random base32 characters and a truncated MAC of both. The
@@ -38,11 +36,7 @@ func (s idSigner) verifyID(id string) bool {
 }
 
 func (k keyring) generateID() string {
-	signer := k.idSigner
-	if k.gate.Version() < format.Version2 {
-		signer = k.getOldestSecret().idSigner
-	}
-	return signer.signID((idPrefix + rand.Text())[:idBodyLength])
+	return k.idSigner.signID((idPrefix + rand.Text())[:idBodyLength])
 }
 
 // verifyID accepts every ID that a server may issue now. It rejects the IDs of format version 1

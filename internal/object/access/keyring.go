@@ -19,14 +19,14 @@ type keyring struct {
 	gate *format.Gate
 	// secrets has the keys of the current cluster secret, then those of the previous one.
 	secrets []secretKeys
-	// idSigner signs IDs from format version 2. It does not change with the cluster secret.
+	// idSigner signs new IDs. It does not change with the cluster secret.
 	idSigner idSigner
 }
 
 // secretKeys are derived from one cluster secret.
 type secretKeys struct {
 	cipher cipher.AEAD
-	// idSigner signs IDs at format version 1.
+	// idSigner verifies the IDs of format version 1.
 	idSigner idSigner
 }
 
@@ -49,15 +49,8 @@ func newKeyring(gate *format.Gate, clusterSecrets [][]byte, idKey []byte) (keyri
 	return k, nil
 }
 
-// getOldestSecret returns the secret that servers have even if they have not begun a rotation.
-func (k keyring) getOldestSecret() secretKeys { return k.secrets[len(k.secrets)-1] }
-
 // encryptTable returns a record's data. Its first byte is the format version of the encoding.
 func (k keyring) encryptTable(t table) ([]byte, error) {
-	if k.gate.Version() < format.Version2 {
-		header := []byte{byte(format.Version1)}
-		return append(header, k.getOldestSecret().cipher.Seal(nil, nil, t.encodeVersion1(), header)...), nil
-	}
 	header := []byte{byte(format.Version2)}
 	plaintext, err := t.encode()
 	if err != nil {

@@ -115,16 +115,6 @@ func (s *KeyStore) CreateKey(ctx context.Context, request CreateRequest) (*Key, 
 	if err := request.validate(); err != nil {
 		return nil, fmt.Errorf("%w: %v", ErrInvalidKey, err)
 	}
-	if request.Role == Monitor || request.Policy != nil || !request.Expires.IsZero() {
-		if err := s.store.keyring.gate.Require(format.Version2, "a key with role monitor, a policy or an expiry"); err != nil {
-			return nil, err
-		}
-	}
-	if request.Policy != nil && request.Policy.NeedsFormatVersion3() {
-		if err := s.store.keyring.gate.Require(format.Version3, "a policy that names s3:PutEncryptionConfiguration"); err != nil {
-			return nil, err
-		}
-	}
 	keys, err := s.store.readTable(ctx)
 	if err != nil {
 		return nil, err

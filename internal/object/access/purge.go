@@ -5,16 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"strings"
-
-	"skerry/internal/format"
 )
 
 // purgeRevokedIDs removes the IDs that keys lists as revoked from every copy. Once all copies have a revocation,
 // none has the key, and mergeIntoCopies writes nothing that was read earlier. A previous release would.
 func (s *store) purgeRevokedIDs(ctx context.Context, keys table) error {
-	if err := s.keyring.gate.Require(format.Version4, "removing the IDs of revoked keys from the full key table"); err != nil {
-		return err
-	}
 	revoked := maps.Clone(keys)
 	// A root key stays in configuration files, so its revocation is needed permanently.
 	maps.DeleteFunc(revoked, func(id string, key *Key) bool { return key != nil || strings.HasPrefix(id, rootIDPrefix) })

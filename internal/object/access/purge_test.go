@@ -8,9 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/api/admin"
 	"skerry/internal/cluster/topology"
-	"skerry/internal/format"
 	"skerry/internal/object/access"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
@@ -53,19 +51,6 @@ func TestFullTablePurgesRevokedIDsOnceEveryCopyHasThem(t *testing.T) {
 		requireLookupResult(t, cluster, valid, nil)
 		requireLookupResult(t, cluster, created, nil)
 		requireRevoked(t, cluster, revoked)
-	})
-}
-
-func TestPurgeNeedsFormatVersion4(t *testing.T) {
-	virtualtime.Test(t, func(t *testing.T) {
-		node := testnode.Start(t, testnode.Options{ServerCount: 4, FormatVersion: format.Version3}).Nodes[0]
-		require.NoError(t, node.Keys.FillWithRevokedIDs(t.Context()))
-		_, err := node.Keys.CreateKey(t.Context(), readOnlyRequest)
-		require.ErrorIs(t, err, format.ErrNotFinalized)
-		_, err = node.Admin.FinalizeUpgrade(t.Context(), admin.FinalizeRequest{FormatVersion: format.Newest})
-		require.NoError(t, err)
-		_, err = node.Keys.CreateKey(t.Context(), readOnlyRequest)
-		require.NoError(t, err)
 	})
 }
 

@@ -5,17 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-
-	"skerry/internal/format"
 )
 
 // ReencryptTable rewrites every copy of the key table, so that each of this server's cluster
 // secrets suffices to read it. The previous secret may be removed once all servers have the current
 // one and this call has then succeeded.
 func (s *KeyStore) ReencryptTable(ctx context.Context) error {
-	if err := s.store.keyring.gate.Require(format.Version2, "rotating the cluster secret"); err != nil {
-		return err
-	}
 	// A majority is not enough: the remaining copy would become unreadable for good.
 	return s.store.updateAllCopies(ctx, 0, func(current tableCopy, err error) (table, error) {
 		return current.cloneKeys(), err

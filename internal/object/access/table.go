@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"skerry/internal/base/wire"
 	"skerry/internal/object/access/accesspb"
 	"skerry/internal/object/access/policy"
 )
@@ -117,40 +116,4 @@ func decodeTable(encoded []byte) (table, error) {
 		t[id] = nil
 	}
 	return t, nil
-}
-
-func (t table) encodeVersion1() []byte {
-	b := wire.AppendInt(nil, len(t))
-	for _, id := range slices.Sorted(maps.Keys(t)) {
-		key := t[id]
-		b = wire.AppendBool(wire.AppendString(b, id), key != nil)
-		if key == nil {
-			continue
-		}
-		b = wire.AppendString(append(b, byte(key.Role)), string(key.Secret))
-		b = wire.AppendUvarint(wire.AppendString(b, key.Description), uint64(key.Created.Unix()))
-		b = wire.AppendInt(b, len(key.Buckets))
-		for _, bucket := range key.Buckets {
-			b = wire.AppendString(b, bucket)
-		}
-	}
-	return b
-}
-
-func decodeVersion1Table(encoded []byte) (table, error) {
-	d := wire.NewDecoder(encoded)
-	t := table{}
-	for range d.Count() {
-		id := d.Text()
-		if !d.Bool() {
-			t[id] = nil
-			continue
-		}
-		key := &Key{ID: id, Role: Role(d.Int(int(Admin))), Secret: Secret(d.Text()), Description: d.Text(), Created: time.Unix(int64(d.Uvarint()), 0)}
-		for range d.Count() {
-			key.Buckets = append(key.Buckets, d.Text())
-		}
-		t[id] = key
-	}
-	return t, d.Err()
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"skerry/internal/base/wire"
 	"skerry/internal/format"
 )
 
@@ -59,7 +61,7 @@ func newTestKeyring(t *testing.T, version format.Version, idKey string, secrets 
 }
 
 func TestKeyringDependsOnTheClusterSecret(t *testing.T) {
-	for version := format.Oldest; version <= format.Newest; version++ {
+	for version := format.OldestWritable; version <= format.Newest; version++ {
 		own := newTestKeyring(t, version, "own", "old")
 		rotating := newTestKeyring(t, version, "own", "new", "old")
 		foreign := newTestKeyring(t, version, "foreign", "foreign")
@@ -91,13 +93,27 @@ func TestUnknownFieldSurvivesARewrite(t *testing.T) {
 	assert.Equal(t, newer, decoded)
 }
 
+// version1Table is newTestTable in the encoding of format version 1.
+var version1Table = slices.Concat([]byte("\x02\x07revoked\x00\x05valid\x01"), []byte{byte(ReadWrite)}, wire.AppendString(nil, testSecret), []byte("\x00\x05\x01\x07genomes"))
+
+func TestTableAndIDOfFormatVersion1OutlastTheStartOfARotation(t *testing.T) {
+	writer := newTestKeyring(t, format.Newest, "own", "old").secrets[0]
+	header := []byte{byte(format.Version1)}
+	encrypted := append(header, writer.cipher.Seal(nil, nil, version1Table, header)...)
+	reader := newTestKeyring(t, format.Newest, "own", "new", "old")
+	decrypted, err := reader.decryptTable(encrypted)
+	require.NoError(t, err)
+	assert.Equal(t, newTestTable(), decrypted)
+	assert.True(t, reader.verifyID(writer.idSigner.signID("SK23456723456")))
+}
+
 func FuzzDecodeVersion1Table(f *testing.F) {
-	f.Add(newTestTable().encodeVersion1())
+	f.Add(version1Table)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if keys, err := decodeVersion1Table(encoded); err == nil {
-			decoded, err := decodeVersion1Table(keys.encodeVersion1())
-			require.NoError(t, err)
-			require.Equal(t, keys, decoded)
+			for id, key := range keys {
+				require.True(t, key == nil || key.ID == id && key.Role <= Admin, "id=%q", id)
+			}
 		}
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"skerry/internal/format"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
@@ -46,11 +45,6 @@ func (c *Catalog) GetBucketConfiguration(ctx context.Context, bucket string, kin
 
 // SetBucketConfiguration replaces a bucket's document of kind, which the caller has validated. nil deletes it.
 func (c *Catalog) SetBucketConfiguration(ctx context.Context, bucket string, kind recordname.Kind, document []byte) error {
-	if document != nil {
-		if err := c.gate.Require(format.Version2, "a CORS or lifecycle configuration"); err != nil {
-			return err
-		}
-	}
 	key := c.locateConfiguration(bucket, kind)
 	write := c.records.BeginWrite(ctx, client.WriteRules{
 		Key: key, FindChangeTime: func(ctx context.Context, _ record.Value) (time.Time, error) {
@@ -68,11 +62,9 @@ func (c *Catalog) SetBucketConfiguration(ctx context.Context, bucket string, kin
 				return err
 			}
 			return c.ConfirmContent(ctx, bucket, key.Set, generation)
-		case stored.Revision != "", c.gate.Version() >= format.Version2:
+		default:
 			// An absent document gets a tombstone too, which supersedes any unanswered write.
 			return recordio.WriteIfRevision(ctx, write, key, stored.Revision, record.Write{Delete: true})
-		default:
-			return nil
 		}
 	})
 }

@@ -3,7 +3,6 @@ package bucket
 import (
 	"context"
 
-	"skerry/internal/format"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
@@ -14,9 +13,6 @@ import (
 // SetQuota limits the bytes of an existing bucket, or removes the limit if maxBytes is nil. A quota
 // belongs to the bucket's name, so that a client cannot remove it by creating the bucket again.
 func (c *Catalog) SetQuota(ctx context.Context, bucket string, maxBytes *int64) error {
-	if err := c.gate.Require(format.Version2, "a quota"); err != nil {
-		return err
-	}
 	key := c.locateConfiguration(bucket, recordname.KindQuota)
 	clientWrite := c.records.BeginWrite(ctx, client.WriteRules{Key: key})
 	if _, err := c.readBucket(ctx, bucket); err != nil {
@@ -32,9 +28,6 @@ func (c *Catalog) SetQuota(ctx context.Context, bucket string, maxBytes *int64) 
 
 // ListQuotas returns the limit of each bucket that has one, in bytes.
 func (c *Catalog) ListQuotas(ctx context.Context) (map[string]int64, error) {
-	if c.gate.Version() < format.Version2 {
-		return nil, nil
-	}
 	limits := map[string]int64{}
 	for entry, err := range recordio.Scan(ctx, c.records, record.ScanRequest{Prefix: string(recordname.KindQuota), Limit: codec.MaxPageEntries}) {
 		if err != nil {

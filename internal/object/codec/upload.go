@@ -36,7 +36,7 @@ type UploadRecord struct {
 	Generation uint64 // of the bucket
 	// Object has the Metadata of the future object until UploadCompleted. Its other fields are set in that state, and with a Receipt.
 	Object Info
-	// Receipt describes a write of the object whose outcome is not known. It needs format.Version4.
+	// Receipt describes a write of the object whose outcome is not known.
 	Receipt record.Receipt
 	// IfMatch and IfNoneMatch are the condition of the creation, which must hold at the completion.
 	IfMatch, IfNoneMatch string

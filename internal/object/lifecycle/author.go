@@ -8,7 +8,7 @@ import (
 // A processing instruction after the root element names the author. XML parsers, and so all releases, skip it.
 const authorPrefix, authorSuffix = "<?access-key ", "?>"
 
-// AppendAuthor records in document that the access key with authorID has sent it. It needs format version 4.
+// AppendAuthor records in document that the access key with authorID has sent it.
 func AppendAuthor(document []byte, authorID string) []byte {
 	return slices.Concat(document, []byte(authorPrefix+authorID+authorSuffix))
 }

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/extent"
-	"skerry/internal/format"
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -194,9 +193,6 @@ func selectStricterPattern(first, second string, weakPatterns ...string) (patter
 
 // storeReceipt records the write of the object with info, or returns ErrConflict if another request has taken over the upload.
 func (c *Coordinator) storeReceipt(ctx context.Context, upload *codec.UploadRecord, receipt record.Receipt, info codec.Info) error {
-	if c.gate.Version() < format.Version4 {
-		return c.checkRevision(ctx, upload.RecordKey, upload.Revision)
-	}
 	upload.Receipt = receipt
 	upload.Object = info
 	upload.Object.ModTime = c.records.GetSetTime(upload.RecordKey.Set)

@@ -1,7 +1,6 @@
 package reference
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -65,7 +64,7 @@ func (r *relocation) isObsolete(e extent.Extent) bool {
 // selectDataID returns the DataID of the copy of e.
 func (r *relocation) selectDataID(e extent.Extent) extent.DataID {
 	if r.transcoding != nil {
-		return cmp.Or(r.transcoding.newDataID, extent.GetDataID(e.ID))
+		return r.transcoding.newDataID
 	}
 	return extent.GetDataID(e.ID)
 }

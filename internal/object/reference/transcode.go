@@ -13,27 +13,22 @@ import (
 // transcoding describes the copies of one call of TranscodeObject.
 type transcoding struct {
 	originals map[disk.ExtentID]bool
-	// newDataID is zero if each copy keeps the DataID of its original.
 	newDataID extent.DataID
 }
 
-// planTranscoding selects the extents that extentclient.CanShrink. Where the copies get a new DataID, it adds those
+// planTranscoding selects the extents that extentclient.CanShrink. The copies get a new DataID, and it adds the extents
 // that share the DataID of one, so that later downloads do not pin the originals.
 func (w *Writer) planTranscoding(extents []extent.Extent) *transcoding {
-	plan := &transcoding{originals: map[disk.ExtentID]bool{}}
+	plan := &transcoding{originals: map[disk.ExtentID]bool{}, newDataID: extent.NewDataID()}
 	geometry, objectSize := w.layout.Current().Geometry, extent.SumSizes(extents)
 	replacedDataIDs := map[extent.DataID]bool{}
 	for _, e := range extents {
 		if extentclient.CanShrink(geometry, e, objectSize) {
-			plan.originals[e.ID] = true
 			replacedDataIDs[extent.GetDataID(e.ID)] = true
 		}
 	}
-	if w.extents.AllowsSeveralDataIDs() {
-		plan.newDataID = extent.NewDataID()
-		for _, e := range extents {
-			plan.originals[e.ID] = replacedDataIDs[extent.GetDataID(e.ID)]
-		}
+	for _, e := range extents {
+		plan.originals[e.ID] = replacedDataIDs[extent.GetDataID(e.ID)]
 	}
 	return plan
 }

@@ -58,7 +58,7 @@ type Options struct {
 	MaxOpenFiles int
 	// IOTimeout is the duration of one system call that takes the disk offline. Default: 20 s.
 	IOTimeout time.Duration
-	// MeasureRecord enables ReadAccounts, from format version 2.
+	// MeasureRecord enables ReadAccounts.
 	MeasureRecord MeasureFunc
 	// IndexMemoryBytes is the part of the page cache that the index may fill. Default: no limit.
 	IndexMemoryBytes int64

@@ -85,8 +85,8 @@ func TestDestroyedSectorOfAnInterruptedWriteLosesNothingAcknowledged(t *testing.
 		isPrewriting bool
 		configure    []func(*disk.Options)
 	}{
-		"version 1":   {version: format.Version1},
-		"appended":    {version: format.Version2},
+		"version 4":   {version: format.Version4},
+		"appended":    {version: format.Newest},
 		"pre-written": {version: format.Newest, isPrewriting: true},
 		"flash":       {version: format.Newest, configure: []func(*disk.Options){testdisk.UseFlash, testdisk.UseMasterKey}},
 	} {

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/cluster/topology"
-	"skerry/internal/format"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/pinnedfs"
 	"skerry/internal/storage/volume"
@@ -130,12 +129,7 @@ func (s Server) FormatDisks(fs vfs.FS) (formatted []string, err error) {
 }
 
 func (s Server) formatDisk(fs vfs.FS, path string, set int) error {
-	version := s.Gate.Version()
-	// Only a finalized cluster changes its layout, whatever the version at which it was created.
-	if s.Layout.Current().Epoch > topology.InitialEpoch {
-		version = max(version, format.Version2)
-	}
-	if err := disk.FormatEncrypted(fs, path, s.makeIdentity(set), version, s.MasterKey); err != nil {
+	if err := disk.FormatEncrypted(fs, path, s.makeIdentity(set), s.Gate.Version(), s.MasterKey); err != nil {
 		return err
 	}
 	return writeLayout(fs, path, s.Layout.Current())

@@ -60,7 +60,7 @@ type Server struct {
 	Layout    *topology.Tracker
 	Index     int
 	Paths     []string
-	// Gate selects the format version of a new disk.
+	// Gate selects the format version of a new disk. Below format.OldestWritable, a Manager modifies no disk.
 	Gate *format.Gate
 	// MasterKey, if not nil, encrypts a new disk.
 	MasterKey []byte
@@ -76,6 +76,8 @@ type Options struct {
 	// FetchLastPaths, if not nil, calls SetLastPath with what the peers know. It precedes a format whose set is ambiguous,
 	// and its error prevents that format.
 	FetchLastPaths func(context.Context) error
+	// RaiseVersions raises Gate to what an unopened disk reveals. It is called only below format.OldestWritable.
+	RaiseVersions func(format.Versions)
 	// Attach follows each successful open, and Detach precedes each close.
 	Attach func(*disk.Store)
 	Detach func(set int)

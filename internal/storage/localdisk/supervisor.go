@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/format"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/volume"
 )
@@ -104,6 +105,10 @@ func (s *supervisor) run(ctx context.Context) {
 
 // probeDisk opens the disk at the path, after formatting it if it is a new filesystem.
 func (s *supervisor) probeDisk(ctx context.Context) {
+	if err := s.checkMigration(); err != nil {
+		s.recordOpenFailure(err)
+		return
+	}
 	err := s.claimStoredIdentity()
 	s.probedOnce.Do(func() { close(s.probed) })
 	if errors.Is(err, disk.ErrUnformatted) && s.isEmptyMountRoot() {
@@ -119,6 +124,9 @@ func (s *supervisor) probeDisk(ctx context.Context) {
 }
 
 func (s *supervisor) replaceDisk(ctx context.Context) error {
+	if err := s.checkMigration(); err != nil {
+		return err
+	}
 	_, err := s.readIdentity()
 	switch {
 	case err == nil && s.wasAutoFormatted && s.status.State == Open:
@@ -326,7 +334,7 @@ func (s *supervisor) recordOpenFailure(cause error) {
 
 func classifyCause(cause error) State {
 	switch {
-	case cause == nil:
+	case cause == nil, errors.Is(cause, format.ErrNotMigrated):
 		return Opening
 	case errors.Is(cause, disk.ErrUnformatted):
 		return Unformatted

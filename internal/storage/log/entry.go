@@ -10,7 +10,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"skerry/internal/base/wire"
-	"skerry/internal/format"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/pagecache"
 )
@@ -38,7 +37,7 @@ const (
 	KindRelocate
 	KindMark
 	KindRemove
-	// KindPadding ends a group at a block boundary. It needs format.Version2.
+	// KindPadding ends a group at a block boundary.
 	KindPadding
 	KindTruncated
 )
@@ -102,15 +101,9 @@ func NewRevisionEntry(kind Kind, t Table, key string, revision revisioned.Revisi
 var paddingBytes = bytes.Repeat([]byte{0xff}, pagecache.BlockSize)
 
 // NewPaddingEntry returns an entry without effect that starts at fileOffset and ends at a block boundary.
-func NewPaddingEntry(fileOffset int64, version format.Version) Entry {
+func NewPaddingEntry(fileOffset int64) Entry {
 	padding := Entry{Operation: Operation{Kind: KindPadding}}
-	if version == format.Version1 {
-		// That revision lacks KindPadding, but ignores the mark of an absent key. The keys differ, because
-		// a replay compares each mark with all earlier operations on its key.
-		key := binary.BigEndian.AppendUint64(nil, uint64(fileOffset))
-		padding = NewRevisionEntry(KindMark, StateTable, string(key), revisioned.Revision{})
-	}
-	shardOffset := fileOffset + MinEntrySize + int64(len(padding.Key))
+	shardOffset := fileOffset + MinEntrySize
 	padding.Shard = paddingBytes[:pagecache.RoundUp(shardOffset)-shardOffset]
 	padding.ShardChecksum = xxh3.Hash(padding.Shard)
 	return padding

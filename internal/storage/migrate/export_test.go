@@ -1,6 +1,3 @@
 package migrate
 
-const (
-	ConversionPollInterval = conversionPollInterval
-	ConversionRetryDelay   = conversionRetryDelay
-)
+const ConversionRetryDelay = conversionRetryDelay

@@ -20,7 +20,7 @@ const (
 	// conversionCursorState holds the parent at which the conversion continues after a restart.
 	conversionCursorState = "extents/conversion-cursor"
 
-	conversionPollInterval = time.Second
+	minRetryDelay = time.Second
 	// conversionRetryDelay gives the sweep time to repair an unreadable shard, which converts it.
 	conversionRetryDelay = 10 * time.Minute
 	// conversionPageSize is the number of shards that one scan of the index returns.
@@ -56,21 +56,16 @@ type pass struct {
 	foundCount, unreadableCount int
 }
 
-// Run frees orphaned files, waits for format version 2, and converts all shards.
+// Run frees orphaned files and converts all shards.
 func (c *Converter) Run() {
 	if c.conversion.IsComplete() || !c.retryWhileOnline("remove orphaned extent files", c.conversion.RemoveOrphanedFiles) {
 		return
-	}
-	for !c.conversion.CanStart() {
-		if !c.volume.Device.SleepWhileOnline(conversionPollInterval) {
-			return
-		}
 	}
 	c.retryWhileOnline("convert extent files", c.convertShards)
 }
 
 func (c *Converter) retryWhileOnline(description string, work func() error) (succeeded bool) {
-	backoff := clock.Backoff{Min: conversionPollInterval, Max: conversionRetryDelay}
+	backoff := clock.Backoff{Min: minRetryDelay, Max: conversionRetryDelay}
 	for {
 		err := work()
 		if err == nil {

@@ -2,41 +2,81 @@ package migrate_test
 
 import (
 	"encoding/hex"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format"
+	"skerry/internal/base/wire"
+	"skerry/internal/format/revisioned"
+	"skerry/internal/storage/device"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
+	"skerry/internal/storage/log"
 	"skerry/internal/storage/migrate"
 	"skerry/internal/storage/shardstore"
+	"skerry/internal/storage/tablestore"
 	"skerry/internal/storage/volume"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testdisk"
 	"skerry/internal/testutil/virtualtime"
 )
 
+// openVersion1Disk returns a disk with shards as format version 1 stored them. Its next start converts them.
+func openVersion1Disk(t *testing.T, shards ...disk.WholeShard) *testdisk.Fixture {
+	f := testdisk.New(t)
+	synctest.Wait() // for the conversion of the empty disk
+	require.NoError(t, f.SetState("extents/converted", nil))
+	for index, shard := range shards {
+		var run, nonce uint64
+		loggedData := shard.Data
+		if len(shard.Data) > shardstore.MaxLoggedExtentSize {
+			run, nonce, loggedData = 1, uint64(index), nil
+			writeShardFile(f, shard, nonce)
+		}
+		header := wire.AppendUint64(log.AppendCounts(nil, int64(len(shard.Data))), uint64(time.Now().UnixNano()))
+		header = wire.AppendBytes(wire.AppendUvarint(wire.AppendUvarint(header, run), nonce), shard.Parent)
+		put := log.NewPutEntry(log.ExtentTable, string(shard.ID[:]), revisioned.Record{Flags: revisioned.Marked, Header: header}, loggedData)
+		require.NoError(t, tablestore.NewTables(f.Tables).Mutate(func(mutation tablestore.Mutation) error {
+			put.Revision = mutation.GetNextRevision()
+			return mutation.Append(&put)
+		}))
+	}
+	require.NoError(t, f.Log.Sync(t.Context()))
+	return f
+}
+
+func writeShardFile(f *testdisk.Fixture, shard disk.WholeShard, nonce uint64) {
+	directory := f.Volume.ResolvePath(volume.FormatExtentDirectory(int(nonce % volume.ExtentDirectoryCount)))
+	file, err := f.Memory.Create(fmt.Sprintf("%s/%x-%016x-%016x", directory, shard.ID[:], 1, nonce), vfs.WriteCategoryUnspecified)
+	require.NoError(f.T, err)
+	_, err = file.Write(slices.Clone(shard.Data))
+	require.NoError(f.T, errors.Join(err, file.Sync(), file.Close(), device.SyncDirectory(f.Memory, directory)))
+}
+
 func TestConversionSurvivesCrashAtAnyPoint(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
-		f := testdisk.NewWithFormat(t, format.Version1)
+		var stored []disk.WholeShard
 		shards := map[disk.ExtentID][]byte{}
 		for index, size := range []int{1000, testdisk.LargeShardSize, 2500 << 10, testdisk.LargeShardSize, 0} {
 			shard := testdisk.GenerateExtentShard(index, size)
-			require.NoError(t, f.PutExtents(disk.Bulk, shard))
+			stored = append(stored, shard)
 			shards[shard.ID] = shard.Data
 		}
+		f := openVersion1Disk(t, stored...)
 		fencedID := testdisk.GenerateExtentShard(1, 0).ID
 		require.NoError(t, f.SetQuarantine(true, fencedID))
 		expected, err := f.StatExtent(fencedID)
 		require.NoError(t, err)
 
 		recorder := f.RecordCrashImages(shards)
-		require.NoError(t, f.Volume.RaiseVersions(format.Versions{Disk: format.Version2, Cluster: format.Version1}))
 		testdisk.WaitForMaintenance()
 		f.RequireRecovery(recorder)
 		actual, err := f.StatExtent(fencedID)
@@ -47,15 +87,18 @@ func TestConversionSurvivesCrashAtAnyPoint(t *testing.T) {
 
 func TestConversionYieldsToConcurrentChanges(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
-		f := testdisk.NewWithFormat(t, format.Version1)
-		shards := f.PutShards(3, testdisk.LargeShardSize)
+		var shards []disk.WholeShard
+		for index := range 3 {
+			shards = append(shards, testdisk.GenerateExtentShard(index, testdisk.LargeShardSize))
+		}
+		f := openVersion1Disk(t, shards...)
 		unreadable := shards[2]
 		paths := f.ListPaths(volume.ExtentDirectory)
 		pathIndex := slices.IndexFunc(paths, func(path string) bool { return strings.Contains(path, hex.EncodeToString(unreadable.ID[:])) })
 		f.Faults.BadSectors.Add(paths[pathIndex], 0)
 		clearFault := f.Faults.Inject(faultfs.Fault{Operations: hookfs.Sync, PathContains: shardstore.ContainerSuffix, Hang: true})
-		require.NoError(t, f.Volume.RaiseVersions(format.Versions{Disk: format.Version2, Cluster: format.Version1}))
-		time.Sleep(3 * migrate.ConversionPollInterval)
+		f.Reopen()
+		time.Sleep(2 * time.Second)
 
 		replacement := testdisk.GenerateExtentShard(1, 1000)
 		require.NoError(t, f.RemoveExtents(shards[0].ID))
@@ -74,14 +117,14 @@ func TestConversionYieldsToConcurrentChanges(t *testing.T) {
 
 func TestSlowDirectoryListingLeavesDiskOnline(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
-		f := testdisk.NewWithFormat(t, format.Version1)
-		writer, err := f.CreateExtent(disk.NewShard{ID: disk.ExtentID{1}}, testdisk.LargeShardSize, disk.Bulk)
-		require.NoError(t, err)
-		defer writer.Abort()
+		f := openVersion1Disk(t)
+		writeShardFile(f, testdisk.GenerateExtentShard(1, testdisk.LargeShardSize), 0)
 		require.NoError(t, f.Close())
-		f.Faults.Inject(faultfs.Fault{Operations: hookfs.Lookup, OpensDescriptor: true, PathContains: "/extents/", Delay: time.Minute})
+		clearFault := f.Faults.Inject(faultfs.Fault{Operations: hookfs.Lookup, OpensDescriptor: true, PathContains: "/extents/", Delay: time.Minute})
 		f.Open()
-		time.Sleep((volume.ExtentDirectoryCount + 1) * time.Minute)
+		time.Sleep(volume.ExtentDirectoryCount*time.Minute - time.Second)
+		clearFault() // The last listing has begun. The fault would also delay the final sync of each directory, which lists nothing.
+		time.Sleep(time.Minute)
 		require.NoError(t, f.Err())
 		paths, _ := testdisk.ListFiles(t, f.Memory, f.Volume.ResolvePath(volume.ExtentDirectory))
 		require.Empty(t, paths)

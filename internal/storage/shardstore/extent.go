@@ -54,9 +54,7 @@ func (x *storedExtent) encodeHeader() []byte {
 	b = wire.AppendUint64(b, uint64(x.Created.UnixNano()))
 	b = wire.AppendUvarint(wire.AppendUvarint(b, x.file.run), x.file.nonce)
 	b = wire.AppendBytes(b, x.Parent)
-	if x.placement != placedByVersion1 {
-		b = append(b, byte(x.placement))
-	}
+	b = append(b, byte(x.placement))
 	if x.placement == placedInContainer {
 		b = log.AppendCounts(wire.AppendUvarint(b, uint64(x.containerRange.Container)), x.containerRange.Offset)
 	}

@@ -64,9 +64,6 @@ func (s *Store) listShardRanges(r container.Range, limit int) ([]container.Range
 	return ranges, err
 }
 
-// version1CursorPrefix starts a cursor of ListExtents that continues with an extent ID.
-const version1CursorPrefix = "\x00\x01"
-
 // extentPage collects the result of ListExtents.
 type extentPage struct {
 	infos          []ExtentInfo
@@ -103,20 +100,4 @@ func (s *Store) ListExtents(cursor string, maxCount int, maxBytes int64) (infos 
 		return true
 	})
 	return page.infos, next, err
-}
-
-func (s *Store) listVersion1Extents(startID string, page *extentPage) (next string, err error) {
-	next = orderPrefix
-	err = s.scanExtentsByID(startID, func(stored *storedExtent) bool {
-		if page.isFull() {
-			next = version1CursorPrefix + string(stored.ID[:])
-			return false
-		}
-		page.remainingCount--
-		if stored.placement == placedByVersion1 {
-			page.add(stored.ExtentInfo)
-		}
-		return true
-	})
-	return next, err
 }

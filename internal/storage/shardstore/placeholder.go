@@ -1,10 +1,8 @@
 package shardstore
 
 import (
-	"errors"
 	"time"
 
-	"skerry/internal/format"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/scheduler"
@@ -13,11 +11,8 @@ import (
 
 // PutPlaceholder is PutExtent for an empty shard of an upload, but never blocks: it does not look for
 // an earlier shard whose space it would have to free. So id must never have had a nonempty shard on
-// this disk. The entry shares a later commit. At format version 1 it returns errors.ErrUnsupported.
+// this disk. The entry shares a later commit.
 func (s *Store) PutPlaceholder(id ExtentID, parent []byte) error {
-	if s.volume.FormatVersion() == format.Version1 {
-		return errors.ErrUnsupported
-	}
 	if len(parent) > MaxParentSize {
 		return log.NewSizeError("parentSize", len(parent), MaxParentSize)
 	}

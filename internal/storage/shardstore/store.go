@@ -1,5 +1,5 @@
 // Package shardstore keeps one disk's shards of extents. Small shards are entries of the log, and others are
-// in containers, or at format version 1 in files of their own. Each shard has a row in package tablestore,
+// in containers. legacy.go reads those of format version 1. Each shard has a row in package tablestore,
 // which is appended only after the shard's bytes are durable.
 package shardstore
 
@@ -49,8 +49,6 @@ type Store struct {
 	reclaimCount atomic.Uint64
 	// reclaimAfter is nil until DeferReclamation is called.
 	reclaimAfter atomic.Pointer[time.Time]
-	// version1WriterCount counts the open writers that will publish a shard of format version 1.
-	version1WriterCount atomic.Int64
 	// hasSmallWrites is set by an awaited write of a record without extents, and cleared by isServingClients.
 	hasSmallWrites atomic.Bool
 

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"skerry/internal/format"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/container"
 	"skerry/internal/storage/log"
@@ -52,9 +51,8 @@ type ExtentWriter struct {
 	priority scheduler.Class
 	writes   sync.WaitGroup
 
-	// The bytes go to one of loggedData, file and reserved.
+	// The bytes go to loggedData or to reserved.
 	loggedData []byte
-	file       *extentFile
 	reserved   container.Range
 
 	// mutex protects the following fields.
@@ -84,39 +82,25 @@ func (s *Store) newExtentWriter(shard NewShard, maxSize int64, priority schedule
 	}
 	w := &ExtentWriter{store: s, shard: shard, maxSize: maxSize, priority: priority}
 	w.stored.ExtentInfo = ExtentInfo{ID: shard.ID, Parent: bytes.Clone(shard.Parent)}
-	w.stored.placement = s.choosePlacement(maxSize, shard.isBatched)
-	var err error
-	switch {
-	case w.stored.placement == placedInContainer:
-		var reservation container.Reservation
-		reservation, err = s.reserveContainerSpace(maxSize, shard.getSequence())
-		w.reserved = reservation.Range
-		// Without seeks, the writes of one shard need not be contiguous.
-		if shard.PartNumber > 0 || s.volume.IsRotating() {
-			w.preallocation = reservation.Preallocation
-		}
-		w.stored.containerRange = reservation.Range
-	case maxSize > MaxLoggedExtentSize:
-		w.stored.file = s.newFileID()
-		w.file, err = s.createExtentFile(s.resolveExtentPath(shard.ID, w.stored.file), priority)
+	w.stored.placement = choosePlacement(maxSize, shard.isBatched)
+	if w.stored.placement != placedInContainer {
+		return w, nil
 	}
+	reservation, err := s.reserveContainerSpace(maxSize, shard.getSequence())
+	w.reserved = reservation.Range
 	if err != nil {
 		w.releaseResources()
 		return nil, err
 	}
+	// Without seeks, the writes of one shard need not be contiguous.
+	if shard.PartNumber > 0 || s.volume.IsRotating() {
+		w.preallocation = reservation.Preallocation
+	}
+	w.stored.containerRange = reservation.Range
 	return w, nil
 }
 
-// choosePlacement leaves version1WriterCount incremented if it returns placedByVersion1.
-func (s *Store) choosePlacement(maxSize int64, isBatched bool) placement {
-	if s.volume.FormatVersion() == format.Version1 {
-		// The converter reads the version and then the count, so it cannot miss this writer.
-		s.version1WriterCount.Add(1)
-		if s.volume.FormatVersion() == format.Version1 {
-			return placedByVersion1
-		}
-		s.version1WriterCount.Add(-1)
-	}
+func choosePlacement(maxSize int64, isBatched bool) placement {
 	// The flush of a batch happens anyway, and each MiB of log costs two seeks to pre-write.
 	joinsBatch := isBatched && maxSize >= minBatchedExtentSize
 	if maxSize <= MaxLoggedExtentSize && !joinsBatch {
@@ -136,8 +120,6 @@ func (w *ExtentWriter) WriteAt(b []byte, offset int64) (int, error) {
 	}
 	switch {
 	case len(b) == 0:
-	case w.file != nil:
-		err = w.file.writeAt(b, offset)
 	case w.reserved.Size > 0:
 		err = w.store.writeChunks(w.priority, container.Delay{}, chunk)
 	default:
@@ -201,11 +183,6 @@ func (w *ExtentWriter) publish(batch *extentBatch) error {
 	if w.writeErr != nil {
 		return w.writeErr
 	}
-	if w.file != nil {
-		if err := w.file.sync(); err != nil {
-			return err
-		}
-	}
 	source := w.shard.source
 	w.stored.Created = time.Now()
 	if source != nil {
@@ -235,12 +212,6 @@ func (w *ExtentWriter) Abort() {
 }
 
 func (w *ExtentWriter) releaseResources() {
-	if w.file != nil {
-		w.file.close(w.isPublished)
-	}
-	if w.stored.placement == placedByVersion1 {
-		w.store.version1WriterCount.Add(-1)
-	}
 	if w.reserved.Size == 0 {
 		return
 	}
@@ -278,13 +249,10 @@ func (s *Store) PutExtents(priority scheduler.Class, shards ...WholeShard) error
 		writers = append(writers, w)
 		totalSize += len(shard.Data)
 		w.stored.Size = w.maxSize
-		switch {
-		case w.file != nil:
-			w.writeErr = w.file.writeAt(shard.Data, 0)
-		case w.reserved.Size > 0:
+		if w.reserved.Size > 0 {
 			reservation := container.Reservation{Range: w.reserved, Preallocation: w.preallocation}
 			chunks = append(chunks, container.Chunk{Reservation: reservation, Data: shard.Data, IsLast: true})
-		default:
+		} else {
 			w.loggedData = shard.Data
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"skerry/internal/base/wire"
-	"skerry/internal/format"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/log"
 )
@@ -94,14 +93,6 @@ func decodeAccounts(decoder *wire.Decoder) accounts {
 		a.byName[name] = totals
 	}
 	return a
-}
-
-// getMeasureFunc returns nil while the Store keeps no accounts.
-func (s *Store) getMeasureFunc() MeasureFunc {
-	if s.volume.FormatVersion() < format.Version2 {
-		return nil
-	}
-	return s.options.MeasureRecord
 }
 
 func (m *summary) hasUncountedRecords() bool { return m.recordCount > 0 && !m.accounts.isComplete }
@@ -195,7 +186,7 @@ func (s *Store) computeAccounts() (accounts, error) {
 		return accounts{}, err
 	}
 	defer v.Release()
-	measure := s.getMeasureFunc()
+	measure := s.options.MeasureRecord
 	if measure == nil || indexed.hasUncountedRecords() || v.hidesRecords {
 		return accounts{}, ErrAccountsIncomplete
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/tablestore"
@@ -83,12 +82,13 @@ func TestAccountsEqualAScanThroughCrashesAndIndexLoss(t *testing.T) {
 
 func TestRecordsOfFormatVersion1AreCountedDuringChanges(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
-		f := testdisk.NewWithFormat(t, format.Version1, enableAccounts)
+		f := testdisk.New(t)        // Like format version 1, it keeps no accounts.
 		f.Options.SegmentSize *= 16 // Compaction would add checkpoints, each of which counts keys.
 		f.PutKeys(accountedKeyCount, 1)
 		f.Reopen()
-		require.Zero(t, f.EncodeAccounts(), "the summary must keep its encoding")
-		require.NoError(t, f.Volume.RaiseVersions(format.Versions{Disk: format.Version2, Cluster: format.Version2}))
+		require.Zero(t, f.EncodeAccounts(), "the summary must have the encoding of format version 1")
+		enableAccounts(&f.Options)
+		f.Reopen()
 		random := rand.New(rand.NewPCG(3, 4))
 		for token := 2; token < 200; token++ {
 			changeRandomKey(f, random, token)

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/base/wire"
-	"skerry/internal/format"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/volume"
@@ -87,7 +86,6 @@ func (c *catalog) encode() []byte {
 	b = appendSpans(b, c.spans)
 	// The field is optional: a release that drops it only deletes more values.
 	b = wire.AppendUvarint(b, c.retainedStateFloor)
-	// The remaining fields need format.Version4.
 	if len(c.skippedEntries) == 0 && len(c.damagedSegmentNames) == 0 && c.intactLogEnd == 0 {
 		return b
 	}
@@ -135,17 +133,7 @@ func CreateCatalog(fs vfs.FS, directory string) error {
 	return volume.WriteMetafile(fs, fs.PathJoin(directory, volume.CatalogFile), empty.encode())
 }
 
-// limitToVersion returns c without the fields that revision lacks.
-func (c *catalog) limitToVersion(version format.Version) *catalog {
-	limited := *c
-	if version < format.Version4 {
-		limited.skippedEntries, limited.damagedSegmentNames, limited.intactLogEnd = nil, nil, 0
-	}
-	return &limited
-}
-
 func (s *Store) writeCatalog(c *catalog) error {
-	c = c.limitToVersion(s.volume.FormatVersion())
 	return s.device.RunCritical("write catalog", func() error {
 		if err := volume.WriteMetafile(s.device.MaintenanceFS, s.volume.ResolvePath(volume.CatalogFile), c.encode()); err != nil {
 			return err

@@ -12,8 +12,8 @@ import (
 	"skerry/internal/testutil/virtualtime"
 )
 
-func TestCatalogListsDamageFromFormatVersion4(t *testing.T) {
-	for _, version := range []format.Version{format.Version3, format.Version4} {
+func TestCatalogListsDamage(t *testing.T) {
+	for _, version := range []format.Version{format.OldestWritable, format.Newest} {
 		virtualtime.Test(t, func(t *testing.T) {
 			f := testdisk.NewWithFormat(t, version)
 			image, sector := writeLastGroup(f, 1)
@@ -26,7 +26,7 @@ func TestCatalogListsDamageFromFormatVersion4(t *testing.T) {
 			f.Open()
 			itemCount, err := f.CountVersion4CatalogItems()
 			require.NoError(t, err)
-			require.Equal(t, version == format.Version4, itemCount > 0, "version=%d, itemCount=%d", version, itemCount)
+			require.Positive(t, itemCount, "version=%d", version)
 		})
 	}
 }

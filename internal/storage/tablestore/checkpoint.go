@@ -84,7 +84,7 @@ func (s *Store) canPostponeCheckpoint(age time.Duration) bool {
 
 // isCountingLocked reports whether checkpoints are still adding existing records to the accounts.
 func (s *Store) isCountingLocked() bool {
-	return s.getMeasureFunc() != nil && s.summary.hasUncountedRecords()
+	return s.options.MeasureRecord != nil && s.summary.hasUncountedRecords()
 }
 
 // drawCheckpointInterval is longer on a rotating disk, where a checkpoint costs about ten seeks. It is

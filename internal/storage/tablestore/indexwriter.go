@@ -41,7 +41,7 @@ func (s *Store) applyOverlay(changes *overlay, previous summary, spans []log.Spa
 		dropsChanges: s.volume.GetIndexSpace().IsCritical(),
 		db:           s.index.DB, minArchivedChanges: s.options.MinArchivedChanges,
 		batch: s.index.DB.NewBatchWithSize(changes.keyCount * typicalIndexRowSize), summary: previous,
-		measure: s.getMeasureFunc(), describeExtent: s.options.DescribeExtent, maxCountedKeys: s.options.CheckpointKeyCount,
+		measure: s.options.MeasureRecord, describeExtent: s.options.DescribeExtent, maxCountedKeys: s.options.CheckpointKeyCount,
 	}
 	w.summary.position = spans[len(spans)-1].End
 	w.summary.recordFloor = recordFloor

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"skerry/internal/format"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/encryption"
 	"skerry/internal/storage/flash"
@@ -66,13 +65,13 @@ func (v *Volume) enableEncryption(content *identityContent) error {
 	if isRotated {
 		content.keyDiskID = 0
 	}
-	addsKey := content.keyDiskID != content.getDiskID() && content.versions.Disk >= format.Version3
+	addsKey := content.keyDiskID != content.getDiskID()
 	if addsKey {
 		dataKeys = append(dataKeys, encryption.GenerateDataKey())
 		content.keyDiskID = content.getDiskID()
 	}
 	v.encryption.Enable(dataKeys, isPlaintextFile)
-	if !isRotated && !addsKey {
+	if !addsKey {
 		return nil
 	}
 	wrappedKeys, err := encryption.WrapKeys(v.options.MasterKeys[0], dataKeys)

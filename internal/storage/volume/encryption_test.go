@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/encryption"
 	"skerry/internal/storage/hookfs"
@@ -55,31 +54,15 @@ func TestEarlierIdentityDoesNotDecryptLaterData(t *testing.T) {
 		f.Reopen()
 		f.Options.MasterKeys = [][]byte{rotatedMasterKey}
 	}
-	for name, test := range map[string]struct {
-		version format.Version
-		change  func(*testdisk.Fixture)
-	}{
-		"rotation": {format.Version3, rotate},
-		"rotation before finalizing": {format.Version2, func(f *testdisk.Fixture) {
-			rotate(f)
-			require.NoError(f.T, f.SetState("name", nil))
-			require.NoError(f.T, f.Checkpoint())
-			for _, path := range f.ListPaths("") {
-				_, nonce := encryption.SplitNonce(path)
-				require.NotContains(f.T, nonce, "-", "the previous release has one data key")
-			}
-			require.NoError(f.T, f.Volume.RaiseVersions(format.Versions{Disk: format.Version3}))
-		}},
-		"copy": {format.Version3, replaceByImage},
-	} {
+	for name, change := range map[string]func(*testdisk.Fixture){"rotation": rotate, "copy": replaceByImage} {
 		t.Run(name, func(t *testing.T) {
 			virtualtime.Test(t, func(t *testing.T) {
 				disableCompaction := func(options *disk.Options) { options.SegmentSize = 1 << 20 }
-				f := testdisk.NewWithFormat(t, test.version, testdisk.UseMasterKey, disableCompaction)
+				f := testdisk.New(t, testdisk.UseMasterKey, disableCompaction)
 				f.PutKeys(1, 1)
 				earlierIdentity, err := testdisk.ReadFile(f.Memory, f.Volume.ResolvePath(volume.IdentityFile))
 				require.NoError(t, err)
-				test.change(f)
+				change(f)
 				f.Reopen()
 				requireOnlyOldDataReadable(f, earlierIdentity)
 			})

@@ -10,13 +10,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/volume"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testdisk"
-	"skerry/internal/testutil/virtualtime"
 )
 
 func countFilesWithSuffix(f *testdisk.Fixture, directory, suffix string) (count int) {
@@ -166,14 +164,6 @@ func TestOlderImageOfFlashIsDetectedAsLoss(t *testing.T) {
 		f.OpenImage(image)
 		require.Nil(t, f.State("cursor"))
 	}, testdisk.UseFlash, testdisk.UseMasterKey)
-}
-
-func TestFormatVersion1IgnoresFlash(t *testing.T) {
-	virtualtime.Test(t, func(t *testing.T) {
-		f := testdisk.NewWithFormat(t, format.Version1, testdisk.UseFlash)
-		f.PutKeys(10, 1)
-		require.Zero(t, countFilesWithSuffix(f, testdisk.FlashRoot, ""))
-	})
 }
 
 func TestOlderImageOfDiskDoesNotOpenWithCurrentFlash(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/base/wire"
-	"skerry/internal/format"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/encryption"
 	"skerry/internal/storage/flash"
@@ -89,11 +88,7 @@ func (v *Volume) BindFlash(catalog Catalog) error {
 		}
 		current = ""
 	}
-	switch {
-	case root == "":
-		return nil
-	case v.FormatVersion() < format.Version2:
-		v.Logger.Warn("flash is unused until the first start after `skerry upgrade finalize`")
+	if root == "" {
 		return nil
 	}
 	if err := v.attachFlash(current); err != nil {

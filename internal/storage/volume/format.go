@@ -10,16 +10,15 @@ import (
 	"skerry/internal/storage/encryption"
 )
 
-// Format creates a disk in directory, for a cluster whose active format is version. The directory must
+// Format creates a disk in directory, for a cluster that is known to have reached version. The directory must
 // hold neither an identity nor foreign files. Format deletes the log, index and extents of a previous
 // disk, and calls createFiles before it writes the identity.
 //
 // Unless masterKey is nil, the disk is encrypted under it.
-// Such a disk has at least format.Version2, even if its server has not learned the cluster's version yet.
 func Format(fs vfs.FS, directory string, identity Identity, version format.Version, masterKey []byte, createFiles func() error) error {
 	content := identityContent{
 		label:    label{Identity: identity, salt: rand.Uint64()},
-		versions: format.Versions{Disk: version, Cluster: version},
+		versions: format.Versions{Disk: max(version, format.OldestWritable), Cluster: version},
 	}
 	if masterKey != nil {
 		wrappedKeys, err := encryption.WrapKeys(masterKey, [][]byte{encryption.GenerateDataKey()})
@@ -28,7 +27,6 @@ func Format(fs vfs.FS, directory string, identity Identity, version format.Versi
 		}
 		content.wrappedKeys = string(wrappedKeys)
 		content.keyDiskID = content.getDiskID()
-		content.versions.Disk = max(version, format.Version2)
 	}
 	if err := formatDirectory(fs, directory, content, createFiles); err != nil {
 		return fmt.Errorf("format directory=%q: %w", directory, err)

@@ -50,10 +50,8 @@ func (c identityContent) encode() []byte {
 	body = wire.AppendInt(body, c.Set)
 	body = wire.AppendInt(body, c.Position)
 	body = wire.AppendUint64(body, c.salt)
-	if c.versions.Disk >= format.Version2 {
-		body = wire.AppendInt(body, int(c.versions.Cluster))
-		body = wire.AppendString(body, c.wrappedKeys)
-	}
+	body = wire.AppendInt(body, int(c.versions.Cluster))
+	body = wire.AppendString(body, c.wrappedKeys)
 	body = wire.AppendUint64(body, c.imageID)
 	body = wire.AppendUint64(body, c.keyDiskID)
 	body = wire.AppendString(body, string(c.media))

@@ -27,6 +27,20 @@ func ReadVersions(fs vfs.FS, directory string) (format.Versions, error) {
 	return content.versions, err
 }
 
+// RaiseClosedDisk is Volume.RaiseVersions for a disk that no process has open. It needs no master key.
+func RaiseClosedDisk(fs vfs.FS, directory string, minimum format.Versions) error {
+	lock, err := fs.Lock(fs.PathJoin(directory, lockFile))
+	if err != nil {
+		return fmt.Errorf("lock directory=%q: %w", directory, err)
+	}
+	stored, err := readIdentityContent(fs, directory)
+	if err == nil {
+		stored.versions = stored.versions.Merge(minimum)
+		err = replaceIdentityFile(fs, directory, identityFile, stored.encode())
+	}
+	return errors.Join(err, lock.Close())
+}
+
 // FormatVersion returns the newest version whose encodings may be written to this disk. It can rise
 // at any time while the Volume is open, never decreases, and costs one atomic load.
 func (v *Volume) FormatVersion() format.Version { return v.Versions().Disk }
@@ -82,6 +96,8 @@ func (v *Volume) loadIdentity() error {
 	if err != nil {
 		return err
 	}
+	// repairIdentity stores this version before any other file is written.
+	stored.versions.Disk = max(stored.versions.Disk, format.OldestWritable)
 	if err := v.enableEncryption(&stored.identityContent); err != nil {
 		return err
 	}

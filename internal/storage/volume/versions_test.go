@@ -17,11 +17,46 @@ import (
 	"skerry/internal/testutil/virtualtime"
 )
 
+func TestMigrationResumesAfterAPowerLossAtAnyCall(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		f := testdisk.NewWithFormat(t, format.Version3, testdisk.UseMasterKey)
+		f.PutKeys(10, 1)
+		initial := f.Volume.Versions()
+		migrated := format.Versions{Disk: format.OldestWritable, Cluster: format.OldestWritable}
+		require.NoError(t, f.Close())
+
+		var images []*vfs.MemFS
+		crash := vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(1, 2))}
+		observed := hookfs.Wrap(f.Memory, func(call hookfs.Call) (int, error) {
+			for range 3 {
+				images = append(images, f.Memory.CrashClone(crash))
+			}
+			return call.Run()
+		})
+		require.NoError(t, volume.RaiseClosedDisk(observed, f.Options.Directory, migrated))
+		durable, err := volume.ReadVersions(f.CloneDurableFiles(), f.Options.Directory)
+		require.NoError(t, err)
+		require.Equal(t, migrated, durable)
+
+		require.Greater(t, len(images), 20)
+		for _, image := range images {
+			versions, err := volume.ReadVersions(image, f.Options.Directory)
+			require.NoError(t, err)
+			require.Contains(t, []format.Versions{initial, migrated}, versions)
+			require.NoError(t, volume.RaiseClosedDisk(image, f.Options.Directory, migrated))
+			f.OpenImage(image)
+			require.Equal(t, migrated, f.Volume.Versions())
+			f.RequireKeys(10, 1)
+		}
+		require.ErrorContains(t, volume.RaiseClosedDisk(f.Memory, f.Options.Directory, migrated), "lock directory", "the disk is open")
+	})
+}
+
 func TestPowerLossWhileRaisingVersionsLeavesTheOldOrNewOnes(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
-		f := testdisk.NewWithFormat(t, format.Oldest)
+		f := testdisk.NewWithFormat(t, format.OldestWritable)
 		initial := f.Volume.Versions()
-		raised := format.Versions{Disk: format.Newest, Cluster: format.Oldest}
+		raised := format.Versions{Disk: format.Newest, Cluster: format.OldestWritable}
 
 		var mutex sync.Mutex
 		var images []*vfs.MemFS

@@ -65,7 +65,7 @@ func (l *Log) sealGroupLocked() {
 	if last < 0 || l.state.groups[last].isSealed {
 		return
 	}
-	padding := log.NewPaddingEntry(l.state.getActiveSegment().Size(), l.volume.FormatVersion())
+	padding := log.NewPaddingEntry(l.state.getActiveSegment().Size())
 	l.encodeEntryLocked(&padding)
 	l.volume.ChargeLogSpace(int64(padding.Location.Size))
 	l.state.groups[last].isSealed = true

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"skerry/internal/format"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/flash"
 	"skerry/internal/storage/hookfs"
@@ -76,7 +75,7 @@ func (l *Log) observeCommitLocked(groupSize int, duration time.Duration) {
 		next.score = max(next.score-1, 0)
 	}
 	isWorthwhile := next.score >= prewriteScore || next.score >= rotatingPrewriteScore && l.device.IsFileRotating(l.state.getActiveSegment().Path)
-	if next.state != spareAbsent || !isWorthwhile || l.volume.FormatVersion() < format.Version2 || l.volume.IsLogSpaceLow() {
+	if next.state != spareAbsent || !isWorthwhile || l.volume.IsLogSpaceLow() {
 		return
 	}
 	// The disks of a set fill their segments together. A quorum conceals the delay if few of them

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
@@ -83,11 +82,8 @@ func TestSlowCommitsBetweenCompactionsOverwriteWholeBlocksOfDurableZeros(t *test
 	})
 }
 
-func TestFastCommitsAndFormatVersion1AreNotPrewritten(t *testing.T) {
+func TestFastCommitsAreNotPrewritten(t *testing.T) {
 	testdisk.RunInEachFormat(t, func(t *testing.T, f *testdisk.Fixture) {
-		if f.FormatVersion() == format.Version1 {
-			f.Faults.Inject(testdisk.SlowCommits)
-		}
 		f.ObserveCalls(func(call hookfs.Call) {
 			assert.False(t, call.Operation == hookfs.Write && strings.HasSuffix(call.Path, wal.SpareFile))
 		})

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/shardstore"
@@ -61,7 +60,6 @@ func (f *Fixture) RequireRecovery(recorder *CrashRecorder) {
 	require.Greater(f.T, len(recorder.images), 10)
 	for index, image := range recorder.images {
 		f.OpenImage(image.fs)
-		require.NoError(f.T, f.Volume.RaiseVersions(format.Versions{Disk: format.Version2, Cluster: format.Version2}))
 		WaitForMaintenance()
 		actual := map[disk.ExtentID][]byte{}
 		sectorCount := 0

@@ -34,7 +34,7 @@ func WaitForMaintenance() {
 }
 
 func RunInEachFormat(t *testing.T, test func(*testing.T, *Fixture)) {
-	for version := format.Oldest; version <= format.Newest; version++ {
+	for version := format.OldestWritable; version <= format.Newest; version++ {
 		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
 			virtualtime.Test(t, func(t *testing.T) {
 				f := NewWithFormat(t, version)
@@ -48,7 +48,7 @@ func RunInEachFormat(t *testing.T, test func(*testing.T, *Fixture)) {
 func RunInEachLogLayout(t *testing.T, test func(*testing.T, *Fixture), configure ...func(*disk.Options)) {
 	configure = append(configure, func(options *disk.Options) { options.SegmentSize *= 4 }) // 32 padded groups
 	t.Run("appended", func(t *testing.T) {
-		virtualtime.Test(t, func(t *testing.T) { test(t, NewWithFormat(t, format.Version1, configure...)) })
+		virtualtime.Test(t, func(t *testing.T) { test(t, New(t, configure...)) })
 	})
 	t.Run("pre-written", func(t *testing.T) {
 		virtualtime.Test(t, func(t *testing.T) {

@@ -22,6 +22,7 @@ import (
 	"skerry/internal/maintenance/health"
 	"skerry/internal/server"
 	"skerry/internal/storage/disk"
+	"skerry/internal/storage/localdisk"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/modeldisk"
 	"skerry/internal/testutil/sparsefs"
@@ -45,6 +46,7 @@ type Options struct {
 	ServerCount, DisksPerServer, ParityCount int
 	Heal                                     heal.Settings
 	// FormatVersion is the cluster's initial format version. The default is format.Newest.
+	// A cluster from before format.OldestWritable is migrated before its start.
 	FormatVersion format.Version
 	// HasHardDisks gives every disk the service times of package modeldisk. It requires virtual time, and rules out Crash.
 	HasHardDisks bool
@@ -110,8 +112,14 @@ func Start(t testing.TB, options Options) *Cluster {
 	t.Cleanup(c.Close)
 	for index := range serverCount {
 		c.filesystems = append(c.filesystems, c.newFilesystem())
-		_, err := server.DescribeDisks(cluster, index).FormatDisks(c.FS(index))
+		disks := server.DescribeDisks(cluster, index)
+		_, err := disks.FormatDisks(c.FS(index))
 		require.NoError(t, err)
+		if cluster.InitialFormatVersion < format.OldestWritable {
+			for _, path := range disks.Paths {
+				require.NoError(t, localdisk.MigrateDisk(c.FS(index), path))
+			}
+		}
 		c.Restart(index)
 	}
 	c.WaitUntilHealthy()

@@ -75,7 +75,6 @@ var (
 		GetObject, GetObjectAttributes, PutObject, DeleteObject, AbortMultipartUpload, ListMultipartUploadParts,
 		GetObjectTagging, PutObjectTagging, DeleteObjectTagging, GetObjectACL, PutObjectACL,
 	}
-	allActions = slices.Concat(bucketActions, objectActions)
 	// A new action needs a new format version, because an older release cannot load a policy that names it.
-	version3Actions = []Action{PutEncryptionConfiguration}
+	allActions = slices.Concat(bucketActions, objectActions)
 )

@@ -139,7 +139,6 @@ func (s statementSyntax) compile() (compiled statement, err error) {
 			return compiled, err
 		}
 		compiled.actions = append(compiled.actions, actions...)
-		compiled.needsVersion3 = compiled.needsVersion3 || isSubset(actions, version3Actions)
 	}
 	if s.Condition == nil {
 		return compiled, nil

@@ -20,8 +20,6 @@ type statement struct {
 	// resourcePatterns are the alternatives of resources, with their wildcards.
 	resourcePatterns []string
 	conditions       []condition
-	// needsVersion3 is true if an action pattern matches nothing in the releases of format version 2.
-	needsVersion3 bool
 }
 
 type condition struct {
@@ -67,11 +65,6 @@ func (s statement) matches(request Request, resource string) bool {
 		}
 	}
 	return true
-}
-
-// NeedsFormatVersion3 reports whether a release of format version 2 would fail to load p, and so allow nothing.
-func (p *Policy) NeedsFormatVersion3() bool {
-	return slices.ContainsFunc(p.statements, func(s statement) bool { return s.needsVersion3 })
 }
 
 // IsReadOnly reports whether no statement of p allows a change.

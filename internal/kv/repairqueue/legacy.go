@@ -17,26 +17,6 @@ const (
 	version1RecordCapacity = 10_000
 )
 
-func writeVersion1(store *disk.Store, stored *queuepb.Queue) error {
-	records := wire.AppendInt([]byte{byte(format.Version1)}, len(stored.RecordKeys))
-	for _, key := range stored.RecordKeys {
-		records = wire.AppendBytes(records, key)
-	}
-	records = wire.AppendBool(records, stored.HasRecordOverflow)
-
-	extents := wire.AppendBool([]byte{byte(format.Version1)}, stored.HasExtentsOverflow)
-	extents = wire.AppendInt(extents, len(stored.ExtentsEntries))
-	for _, entry := range stored.ExtentsEntries {
-		extents = wire.AppendBytes(extents, entry.Key)
-		extents = wire.AppendBool(extents, entry.VerifiesAll)
-		extents = wire.AppendInt(extents, len(entry.VerifiedIds))
-		for _, id := range entry.VerifiedIds {
-			extents = append(extents, id...)
-		}
-	}
-	return cmp.Or(store.SetState(version1RecordStateName, records), store.SetState(version1ExtentsStateName, extents))
-}
-
 func readVersion1(store *disk.Store) (*queuepb.Queue, error) {
 	stored := &queuepb.Queue{}
 	recordErr := decodeVersion1(store.State(version1RecordStateName), func(d *wire.Decoder) {
