@@ -6,7 +6,6 @@ import shutil
 import signal
 import threading
 import time
-from pathlib import Path
 
 from clients import start_partial_upload
 from cluster import Cluster, JsonObject, check_result, check_setup, count_responses, map_concurrently, wait_until
@@ -246,14 +245,13 @@ def test_crash_loses_lines_of_finished_deletions(cluster: Cluster) -> None:
 def test_restart_suspends_quota_of_upgraded_cluster(cluster: Cluster) -> None:
     """A server must enforce the quotas as soon as it has restarted, also in a cluster that began at format version 1.
 
-    In the control, the current release has created the cluster. FIRST_BINARY may name a binary of commit 586ee3e."""
+    In the control, the current release has created the cluster."""
     current_binary, body = cluster.binary, bytes(MIB)
-    first_binary = Path(os.environ.get("FIRST_BINARY") or build_commit(cluster, "586ee3e"))
+    first_binary = build_commit(cluster, "586ee3e")
     for initial_binary, check in (current_binary, check_setup), (first_binary, check_result):
         cluster.binary = initial_binary
         cluster.start_cluster(4)
-        cluster.binary = current_binary
-        cluster.restart_cluster()
+        cluster.migrate_cluster(current_binary)
         cluster.require_command("upgrade", "finalize", "--yes", "--json")
         check_setup(wait_until(lambda: cluster.run_command("bucket", "quota", BUCKET, "1MiB").returncode == 0, 60), "a quota", "errors for 60 s")
         cluster.put_object("first", body)

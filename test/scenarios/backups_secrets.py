@@ -6,7 +6,7 @@ import time
 from collections.abc import Sequence
 
 from cluster import Cluster, check_result, check_setup, wait_until
-from operator_upgrade import find_previous_binary
+from host import find_previous_binary
 from procedures import ADDED_SERVERS, REMOVED_SERVERS, replace_first_group, restart_servers_in_turn
 from s3 import ACCESS_KEY, Credentials, Request, build_lifecycle_rule, open_connection, read_response
 

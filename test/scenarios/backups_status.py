@@ -4,9 +4,8 @@ import signal
 import time
 
 from cluster import Cluster, check_result, check_setup, wait_until
-from host import enter_network_namespace, run_ip, run_program
+from host import enter_network_namespace, find_previous_binary, run_ip, run_program
 from operator_status import FIRST_USER_ID, put_new_objects
-from operator_upgrade import find_previous_binary
 from procedures import restart_servers_in_turn
 from s3 import Request
 

@@ -204,6 +204,19 @@ class Cluster:
         self.start_servers(servers)
         self.require_healthy()
 
+    def migrate_disks(self, binary: Path) -> None:
+        """Changes the release of a stopped cluster, whose format version may precede 4."""
+        self.binary = binary
+        self.require_command("upgrade", "migrate", "--yes")
+
+    def migrate_cluster(self, binary: Path) -> None:
+        """Is restart_cluster with migrate_disks during the stop."""
+        servers = list(self.processes)
+        self.stop_servers(servers, signal.SIGTERM)
+        self.migrate_disks(binary)
+        self.start_servers(servers)
+        self.require_healthy()
+
     def erase_disk(self, server: int) -> None:
         shutil.rmtree(self.get_disk_path(server))
         self.get_disk_path(server).mkdir()

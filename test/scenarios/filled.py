@@ -38,13 +38,13 @@ def fill_and_restart(cluster: Cluster, binary: Path, object_size: int, **options
     keys = disks.fill_cluster(cluster, object_size, **options)
     print("filled", [disks.get_free_mib(cluster, s) for s in range(4)], flush=True)
     cluster.stop_servers(range(4))
-    cluster.binary = current
+    cluster.migrate_disks(current)
     cluster.start_servers(range(4))
     check_recovery(cluster, keys)
 
 
 def test_filled_by_previous_release(cluster: Cluster) -> None:
-    """A set that the previous release filled with small objects restarts and regains its space."""
+    """A set that commit 071869f filled with small objects restarts and regains its space."""
     fill_and_restart(cluster, build_commit(cluster, "071869f"), 100, metadata_size=2000, key_size=1000)
 
 

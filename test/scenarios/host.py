@@ -78,14 +78,22 @@ def find_source_file(cluster: Cluster, name: str) -> Path:
 
 
 def build_commit(cluster: Cluster, commit: str) -> Path:
-    """Returns the path of a binary that is built from an earlier commit of the repository."""
+    """Returns the path of a binary that is built from an earlier commit of the repository, unless BINARY_<commit> names one."""
+    build_directory = cluster.directory.parent / commit
+    binary = Path(os.environ.get(f"BINARY_{commit}") or build_directory / "skerry")
+    if binary.exists():
+        return binary
     require_programs("git", "go")
     find_source_file(cluster, "go.mod")
-    build_directory = cluster.directory.parent / commit
     build_directory.mkdir()
     run_program("git", "archive", "--output", build_directory / "source.tar", commit, cwd=cluster.source_directory)
     run_program("tar", "--extract", "--file", "source.tar", cwd=build_directory)
     return build_binary(build_directory, build_directory / "skerry")
+
+
+def find_previous_binary(cluster: Cluster) -> Path:
+    """Returns the release from which a cluster upgrades one server at a time."""
+    return build_commit(cluster, "8726206")
 
 
 def build_fault_binary(cluster: Cluster) -> Path:
@@ -159,11 +167,10 @@ def install_system_call_filter(allowed_calls: set[str]) -> None:
 
 
 def start_released_cluster(cluster: Cluster, server_count: int, parity: int) -> None:
-    """Starts an upgraded cluster of the previous release, whose `init` accepts a parity above a quarter of the set."""
-    binary, released_binary = cluster.binary, cluster.directory.parent / "071869f" / "skerry"
-    cluster.binary = released_binary if released_binary.exists() else build_commit(cluster, "071869f")
+    """Starts an upgraded cluster of commit 071869f, whose `init` accepts a parity above a quarter of the set."""
+    binary, cluster.binary = cluster.binary, build_commit(cluster, "071869f")
     cluster.initialize_cluster(server_count, parity=parity)
-    cluster.binary = binary
+    cluster.migrate_disks(binary)
     cluster.start_servers(range(server_count))
     cluster.require_healthy()
     cluster.require_command("upgrade", "finalize", "--yes", "--json")

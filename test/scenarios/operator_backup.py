@@ -9,8 +9,7 @@ from unittest import mock
 from urllib.parse import quote
 
 from cluster import AUXILIARY_SERVER, Cluster, check_result, check_setup, wait_until
-from host import find_source_file, require_programs
-from operator_upgrade import find_previous_binary
+from host import build_commit, find_source_file, require_programs
 from s3 import ACCESS_KEY, SECRET_KEY, Request, send_unsigned_get
 
 
@@ -91,14 +90,13 @@ def test_restore_drops_invalid_expires(cluster: Cluster) -> None:
 
 
 def test_backup_omits_non_utf8_key(cluster: Cluster) -> None:
-    """The backup must copy an object of the previous release whose key is not UTF-8, or else exit with 1."""
+    """The backup must copy an object of commit 071869f whose key is not UTF-8, or else exit with 1."""
     mock.patch("s3.quote", functools.partial(quote, errors="surrogateescape")).start()
-    new_binary, cluster.binary = cluster.binary, find_previous_binary(cluster)
+    new_binary, cluster.binary = cluster.binary, build_commit(cluster, "071869f")
     start_stores(cluster)
     cluster.put_object("caf\u00e9.vcf", b"control")
     cluster.put_object("m\udcfcller.vcf", b"data")  # Latin-1
-    cluster.binary = new_binary
-    cluster.restart_cluster()
+    cluster.migrate_cluster(new_binary)
     cluster.require_success(Request("GET", "m\udcfcller.vcf"))
     result = run_script(cluster, "backup", "skerry:genomes", "minio:backup")
     check_setup(" copied" in result.stdout, "a copy of the object with a UTF-8 key", result.stdout)

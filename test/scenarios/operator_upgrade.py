@@ -1,20 +1,12 @@
-"""Scenarios for an upgrade from commit 071869f."""
+"""Scenarios for an upgrade from commit 8726206."""
 
-import functools
 import json
-import os
 import signal
 import time
-from pathlib import Path
 
 from cluster import Cluster, check_result, check_setup, wait_until
-from host import build_commit
+from host import find_previous_binary
 from s3 import Request, send_unsigned_get
-
-
-@functools.cache
-def find_previous_binary(cluster: Cluster) -> Path:
-    return Path(os.environ.get("PREVIOUS_BINARY") or build_commit(cluster, "071869f"))
 
 
 def test_finalize_leaves_old_gateway_running(cluster: Cluster) -> None:
@@ -37,7 +29,7 @@ def test_finalize_leaves_old_gateway_running(cluster: Cluster) -> None:
     if result.returncode != 0:
         check_setup("server4" in result.stderr, "a refusal that names server4", result.stderr)
         return
-    check_setup(json.loads(result.stdout)["format_version"] > 3, "a format version above 3", result.stdout)
+    check_setup(json.loads(result.stdout)["format_version"] > 4, "a format version above 4", result.stdout)
 
     cluster.stop_servers([5], signal.SIGTERM)
     cluster.start_server(5, binary=previous_binary)

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import moves
 from cluster import Cluster, check_result, check_setup, count_responses, map_concurrently, wait_until
-from operator_upgrade import find_previous_binary
+from host import build_commit
 from retries_completion import GATEWAY, check_retries, restart_servers
 from s3 import BUCKET, KIB, Request, Response, build_bucket_request, open_connection, read_response
 
@@ -70,13 +70,12 @@ def test_rewritten_tombstone_makes_completion_undecidable(cluster: Cluster) -> N
 def test_restart_of_upgraded_server_refuses_tag_changes(cluster: Cluster) -> None:
     """A tag change of an unchanged object succeeds from a clock that is behind, also after a restart in an upgraded cluster."""
     cluster.environment["GOMAXPROCS"] = "2"
-    current_binary, cluster.binary = cluster.binary, find_previous_binary(cluster)
+    current_binary, cluster.binary = cluster.binary, build_commit(cluster, "071869f")
     cluster.start_cluster(4)
     keys = [f"sample{index}" for index in range(10)]
     for key in keys:
         cluster.put_object(key, b"data")
-    cluster.binary = current_binary
-    cluster.restart_cluster()
+    cluster.migrate_cluster(current_binary)
     cluster.require_command("upgrade", "finalize", "--yes")
     time.sleep(2 * CLOCK_LAG)
     cluster.stop_servers([0], signal.SIGTERM)

@@ -12,11 +12,10 @@ import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from cluster import AUXILIARY_SERVER, Cluster, check_result, check_setup, count_responses, map_concurrently, parse_credentials, wait_until
 from copyscript import define_copy_script
-from host import build_commit, find_source_file, require_programs, start_released_cluster
+from host import build_commit, find_previous_binary, find_source_file, require_programs, start_released_cluster
 from manual import write_inventory
 from s3 import ACCESS_KEY, KIB, MIB, SECRET_KEY, Credentials, Request, Response, build_bucket_request, open_connection, read_response, send_request
 
@@ -418,10 +417,6 @@ def replace_first_group(cluster: Cluster) -> None:
     cluster.require_command("cluster", "wait")
 
 
-def find_previous_binary(cluster: Cluster) -> Path:
-    return Path(os.environ.get("SKERRY_PREVIOUS_BINARY") or build_commit(cluster, "0e13b4f"))
-
-
 def test_rotation_beside_removed_server_loses_keys(cluster: Cluster) -> None:
     """A rotation of the cluster secret on all members must lose no access key, also while a removed server still runs."""
     cluster.start_cluster(4)
@@ -553,13 +548,12 @@ def test_declare_lost_serves_stale_version(cluster: Cluster) -> None:
 
 
 def test_rotation_at_format_2_keeps_data_key(cluster: Cluster) -> None:
-    """A rotation of the encryption key must give new files a new data key, or be refused, also at format version 2. The control finalizes first."""
-    current_binary, previous_binary = cluster.binary, find_previous_binary(cluster)
+    """A rotation of the encryption key must give new files a new data key, or be refused, also after format version 2. The control finalizes first."""
+    current_binary, previous_binary = cluster.binary, build_commit(cluster, "0e13b4f")
     for is_finalized, check in (True, check_setup), (False, check_result):
         cluster.binary = previous_binary
         cluster.start_cluster(4)
-        cluster.binary = current_binary
-        cluster.restart_cluster()
+        cluster.migrate_cluster(current_binary)
         if is_finalized:
             cluster.require_command("upgrade", "finalize", "--yes")
         is_refused = cluster.run_command("secret", "rotate", "encryption-key").returncode != 0

@@ -7,8 +7,7 @@ import time
 
 from cluster import Cluster, check_result, check_setup, wait_until
 from disks import SECTOR_SIZE, describe_status, fill_filesystem, get_free_mib, interrupt_log_write, is_readable_within, put_batch
-from host import enter_mount_namespace, run_program
-from operator_upgrade import find_previous_binary
+from host import build_commit, enter_mount_namespace, run_program
 from s3 import KIB, MIB, Request
 from swaps import empty_directory, get_server_path, list_server_disks, set_flash
 
@@ -16,8 +15,8 @@ SERVER_COUNT, WRITING_COUNT, REPLACED_SERVER = 4, 2, 3
 
 
 def upgrade_after_power_loss(cluster: Cluster, last_sector: bytes) -> None:
-    """Upgrades a set in which, under the previous release, a power loss left last_sector on the disks that were writing the key "overwritten"."""
-    current_binary, cluster.binary = cluster.binary, find_previous_binary(cluster)
+    """Upgrades a set in which, under commit 071869f, a power loss left last_sector on the disks that were writing the key "overwritten"."""
+    current_binary, cluster.binary = cluster.binary, build_commit(cluster, "071869f")
     cluster.environment["SKERRY_ENCRYPTION"] = "false"
     cluster.start_cluster(SERVER_COUNT, parity=1)
     for key in "overwritten", "other":
@@ -32,7 +31,7 @@ def upgrade_after_power_loss(cluster: Cluster, last_sector: bytes) -> None:
     cluster.start_servers(range(SERVER_COUNT))
     time.sleep(5)
     cluster.stop_servers(range(SERVER_COUNT))
-    cluster.binary = current_binary
+    cluster.migrate_disks(current_binary)
     cluster.start_servers(range(SERVER_COUNT))
     check_setup(is_readable_within(cluster, "other", 30), "the upgrade to restart the set", describe_status(cluster))
     check_setup(wait_until(lambda: all(disk["voting"] for disk in cluster.list_disks()), 30), "all disks to vote", describe_status(cluster))

@@ -1,17 +1,17 @@
-"""Scenarios for lifecycle rules across key replacement, upgrade and rollback. find_previous_binary(cluster) names the binary of commit 071869f."""
+"""Scenarios for lifecycle rules across key replacement, upgrade and rollback."""
 
 import time
 
 from cluster import Cluster, check_result, check_setup, wait_until
-from operator_upgrade import find_previous_binary
+from host import build_commit
 from s3 import Request, build_bucket_request, build_lifecycle_rule
 
 
 def test_upgrade_disables_stored_rules(cluster: Cluster) -> None:
-    """Rules that the released binary has stored must be readable and in force after an upgrade. The control's disabled rule has the size 0."""
+    """Rules that commit 071869f has stored must be readable and in force after an upgrade. The control's disabled rule has the size 0."""
     new_binary = cluster.binary
     for size_text, check in ("0", check_setup), ("", check_result):
-        cluster.binary = find_previous_binary(cluster)
+        cluster.binary = build_commit(cluster, "071869f")
         cluster.start_cluster(4)
         expiration = "<Expiration><Date>2020-01-01T00:00:00Z</Date></Expiration>"
         rules = (
@@ -23,8 +23,7 @@ def test_upgrade_disables_stored_rules(cluster: Cluster) -> None:
         check_setup(wait_until(lambda: cluster.get_object("work/first").status == 404, 45), "an expiry before the upgrade", "none")
         time.sleep(1)
         cluster.put_object("work/second", b"data")
-        cluster.binary = new_binary
-        cluster.restart_cluster()
+        cluster.migrate_cluster(new_binary)
         is_deleted = wait_until(lambda: cluster.get_object("work/second").status == 404, 50)
         response = cluster.send_request(Request("GET", query={"lifecycle": ""}))
         check(is_deleted and response.is_success(), "an expiry and readable rules", f"is_deleted={is_deleted}, GET ?lifecycle: {response}")

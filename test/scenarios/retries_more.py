@@ -7,7 +7,7 @@ import time
 
 import moves
 from cluster import Cluster, check_result, check_setup, map_concurrently, wait_until
-from host import build_commit
+from host import find_previous_binary
 from retries_late import TAGS, deliver_bytes, encode_request
 from s3 import KIB, MIB, Request, build_bulk_delete, open_connection
 
@@ -69,7 +69,7 @@ def test_bulk_deletion_survives_one_fault(cluster: Cluster) -> None:
 def test_delayed_tag_change_crosses_finalization(cluster: Cluster) -> None:
     """A delayed tag change does not undo a newer one, also if the upgrade is finalized before it arrives."""
     cluster.environment["GOMAXPROCS"] = "2"
-    binary, cluster.binary = cluster.binary, build_commit(cluster, "071869f")
+    binary, cluster.binary = cluster.binary, find_previous_binary(cluster)
     cluster.start_cluster(4)
     cluster.binary = binary
     cluster.restart_cluster()

@@ -1,12 +1,11 @@
-"""Scenarios for finalizing an upgrade from commit 071869f."""
+"""Scenarios for finalizing an upgrade from commit 8726206."""
 
 import signal
 import time
 
 from accounts import FIRST_USER_ID, set_link_rules
 from cluster import Cluster, check_result, check_setup, count_responses, wait_until
-from host import enter_network_namespace, require_programs, run_ip
-from operator_upgrade import find_previous_binary
+from host import enter_network_namespace, find_previous_binary, require_programs, run_ip
 from s3 import Request
 from swaps import get_server_path, set_flash
 
@@ -14,7 +13,7 @@ SERVER_COUNT = 4
 
 
 def start_upgraded_cluster(cluster: Cluster, has_flash: bool) -> None:
-    """Creates a cluster with commit 071869f, and restarts one server at a time with the new binary."""
+    """Creates a cluster with commit 8726206, and restarts one server at a time with the new binary."""
     new_binary, cluster.binary = cluster.binary, find_previous_binary(cluster)
     cluster.start_cluster(SERVER_COUNT, disk_count=2)
     if has_flash:

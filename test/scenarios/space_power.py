@@ -64,22 +64,22 @@ def test_power_loss_during_recovery_stops_set(cluster: Cluster) -> None:
 
 
 def test_upgrade_leaves_set_stopped(cluster: Cluster) -> None:
-    """The upgrade restarts a set that the previous release stopped after a power loss destroyed the sector that half of its disks were writing."""
+    """The upgrade restarts a set that commit 071869f stopped after a power loss destroyed the sector that half of its disks were writing."""
     current_binary, cluster.binary = cluster.binary, build_commit(cluster, "071869f")
     interrupt_overwrite(cluster, 8, os.urandom(SECTOR_SIZE))
-    check_setup(not is_readable_within(cluster, "other", 5), "a set that the previous release has stopped", describe_status(cluster))
+    check_setup(not is_readable_within(cluster, "other", 5), "a set that commit 071869f has stopped", describe_status(cluster))
     cluster.stop_servers(range(16))
-    cluster.binary = current_binary
+    cluster.migrate_disks(current_binary)
     cluster.start_servers(range(16))
     check_result(is_readable_within(cluster, "other", 30), "an unrelated key to be readable within 30 s of the upgrade", describe_status(cluster))
 
 
 def test_upgrade_leaves_set_without_purge_epoch_stopped(cluster: Cluster) -> None:
-    """The upgrade restarts a set in which the previous release has deleted the purge epoch of 5 of 8 disks."""
+    """The upgrade restarts a set in which commit 071869f has deleted the purge epoch of 5 of 8 disks."""
     current_binary, cluster.binary = cluster.binary, build_commit(cluster, "071869f")
     destroy_manifests_after_purge(cluster, has_earlier_power_loss=True)
-    check_setup(not is_readable_within(cluster, "kept", 5), "a set that the previous release has stopped", describe_status(cluster))
+    check_setup(not is_readable_within(cluster, "kept", 5), "a set that commit 071869f has stopped", describe_status(cluster))
     cluster.stop_servers(range(8))
-    cluster.binary = current_binary
+    cluster.migrate_disks(current_binary)
     cluster.start_servers(range(8))
     check_result(is_readable_within(cluster, "kept", 20), "an acknowledged object to be readable within 20 s of the upgrade", describe_status(cluster))

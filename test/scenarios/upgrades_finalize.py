@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Cluster, check_result, check_setup, count_responses, wait_until
-from operator_upgrade import find_previous_binary
+from host import find_previous_binary
 from s3 import MIB, Request, Response, build_bucket_request, open_connection, read_response, write_request
 
 REMOVED_SERVER, MEMBER = 0, 4

@@ -1,4 +1,4 @@
-"""Rebuilds of full sets, also after an upgrade from commit 071869f, and a migration. PREVIOUS_BINARY avoids the build."""
+"""Rebuilds of full sets, also after an upgrade from commit 071869f, and a migration."""
 
 import signal
 import time
@@ -6,9 +6,8 @@ from pathlib import Path
 
 from cluster import Check, Cluster, check_result, check_setup, count_responses, wait_until
 from disks import describe_status, destroy_on_filesystems, fill_cluster, put_batch, start_on_filesystems
-from host import require_programs, run_program
+from host import build_commit, require_programs, run_program
 from manual import run_commands, start_minio
-from operator_upgrade import find_previous_binary
 from s3 import Request, send_request
 
 DISK_SIZE_MIB = 80
@@ -31,9 +30,9 @@ def replace_disk_of_full_set(cluster: Cluster, filling_binary: Path, rebuilding_
     cluster.binary = filling_binary
     start_on_filesystems(cluster, [DISK_SIZE_MIB] * 4, parity=1)
     keys = fill_cluster(cluster, 8000, metadata_size=400, key_size=200)
-    cluster.binary = rebuilding_binary
+    cluster.stop_servers(range(4), signal.SIGTERM)
+    cluster.migrate_disks(rebuilding_binary)
     for server in range(4):
-        cluster.stop_servers([server], signal.SIGTERM)
         cluster.start_server(server)
         time.sleep(3)
     replace_filesystem(cluster, 2, DISK_SIZE_MIB)
@@ -56,15 +55,15 @@ def check_rebuild_of_full_set(cluster: Cluster, check: Check, filling_binary: Pa
 
 
 def test_upgraded_full_set_cannot_rebuild(cluster: Cluster) -> None:
-    """A set that the previous release has filled must rebuild a disk of the same size. The control fills it after the upgrade."""
-    current_binary, previous_binary = cluster.binary, find_previous_binary(cluster)
+    """A set that commit 071869f has filled must rebuild a disk of the same size. The control fills it after the upgrade."""
+    current_binary, previous_binary = cluster.binary, build_commit(cluster, "071869f")
     check_rebuild_of_full_set(cluster, check_setup, current_binary, current_binary)
     check_rebuild_of_full_set(cluster, check_result, previous_binary, current_binary)
 
 
 def test_upgraded_full_set_replacement_lacks_shards(cluster: Cluster) -> None:
-    """A replacement of the same size receives every shard of a set that the previous release has filled. The control fills it after the upgrade."""
-    current_binary, previous_binary = cluster.binary, find_previous_binary(cluster)
+    """A replacement of the same size receives every shard of a set that commit 071869f has filled. The control fills it after the upgrade."""
+    current_binary, previous_binary = cluster.binary, build_commit(cluster, "071869f")
     for check, filling_binary in (check_setup, current_binary), (check_result, previous_binary):
         replace_disk_of_full_set(cluster, filling_binary, current_binary)
         is_complete = wait_until(lambda: is_set_complete(cluster), 30, 1)

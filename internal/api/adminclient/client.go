@@ -118,6 +118,11 @@ func (c *Client) GetStatus(ctx context.Context) (*health.ClusterStatus, error) {
 		if unreachable, ok := errors.AsType[*NoServerError](err); ok && c.cluster.Topology != nil {
 			return admin.ReportNoServer(c.cluster, unreachable.Causes), nil
 		}
+		// Commit 586ee3e reports no problems, failure tolerance or layout, and their zero values would be false.
+		if err == nil && status.Problems == nil {
+			return nil, fmt.Errorf("%s reports the state %s, but its release is too old for further details; use the binary of that release",
+				status.ReportedBy, status.State)
+		}
 		if _, isNetworkError := errors.AsType[*url.Error](err); !isNetworkError || attempt == attemptCount {
 			return status, err
 		}
