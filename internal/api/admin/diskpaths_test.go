@@ -11,7 +11,7 @@ import (
 	"skerry/internal/testutil/virtualtime"
 )
 
-func TestDiskPathsAreExchangedFromFormatVersion4(t *testing.T) {
+func TestDiskPathsAreExchanged(t *testing.T) {
 	runUpgradeTest(t, func(t *testing.T, c *testnode.Cluster) {
 		c.Stop(3)
 		fs := c.FS(3)
@@ -20,15 +20,12 @@ func TestDiskPathsAreExchangedFromFormatVersion4(t *testing.T) {
 		require.NoError(t, fs.Rename("/unmounted", testnode.DiskPath(1)))
 		c.Restart(3)
 		c.WaitUntilHealthy()
-		time.Sleep(time.Minute)
+		time.Sleep(time.Second)
 		position, _ := c.Topology.Sets[1].FindPosition(3)
 		stateName := fmt.Sprint("path/", position)
-		require.Nil(t, c.Nodes[0].Replicas.Store(1).State(stateName))
-
-		require.NoError(t, finalizeUpgrade(t, c))
-		time.Sleep(time.Second)
 		require.Equal(t, testnode.DiskPath(0), string(c.Nodes[0].Replicas.Store(1).State(stateName)))
 
+		require.NoError(t, finalizeUpgrade(t, c))
 		// Without a disk, the server starts at the configuration's initial format version.
 		c.Stop(3)
 		require.NoError(t, fs.RemoveAll(testnode.DiskPath(0)))
