@@ -10,13 +10,14 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 )
 
-// ListResponsiveServers returns this server and the responsive ones.
-func (t *Transport) ListResponsiveServers() (servers []int) {
+// ListResponsiveServers returns this server, and the responsive ones that have at least minProtocol.
+func (t *Transport) ListResponsiveServers(minProtocol format.Protocol) (servers []int) {
 	for server := range t.CountServers() {
-		if server == t.Self() || t.Health().IsResponsive(server) {
+		if server == t.Self() || t.Health().IsResponsive(server) && t.Protocol(server) >= minProtocol {
 			servers = append(servers, server)
 		}
 	}
@@ -25,8 +26,8 @@ func (t *Transport) ListResponsiveServers() (servers []int) {
 
 // SelectResponsiveServer returns the element of ListResponsiveServers with the highest rendezvous score for keyHash.
 // Servers that agree on the health of their peers select the same one. Retired servers rank last, since not all connect to them.
-func (t *Transport) SelectResponsiveServer(keyHash uint64) int {
-	return t.SelectServer(t.ListResponsiveServers(), keyHash)
+func (t *Transport) SelectResponsiveServer(keyHash uint64, minProtocol format.Protocol) int {
+	return t.SelectServer(t.ListResponsiveServers(minProtocol), keyHash)
 }
 
 // SelectServer is SelectResponsiveServer among candidates, which must not be empty.
@@ -55,10 +56,10 @@ func (t *Transport) computeScore(server int, keyHash uint64) uint64 {
 }
 
 // CallResponsiveServers calls all of ListResponsiveServers at once, and returns the replies of those that succeed.
-func (t *Transport) CallResponsiveServers(ctx context.Context, method rpc.Method, request []byte) (replies [][]byte) {
+func (t *Transport) CallResponsiveServers(ctx context.Context, minProtocol format.Protocol, method rpc.Method, request []byte) (replies [][]byte) {
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for _, server := range t.ListResponsiveServers() {
+	for _, server := range t.ListResponsiveServers(minProtocol) {
 		calls.Go(func() {
 			if reply, err := t.Call(ctx, server, Small, method, request); err == nil {
 				mutex.Lock()

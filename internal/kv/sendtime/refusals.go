@@ -12,6 +12,7 @@ import (
 	"skerry/internal/base/stall"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/record"
 )
@@ -120,7 +121,7 @@ func (r *Refusals) recordAttempt(ctx context.Context, request *Request, fingerpr
 	message = wire.AppendUint64(message, uint64(request.arrival.Age()))
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
-	recorder := r.transport.SelectResponsiveServer(fingerprint)
+	recorder := r.transport.SelectResponsiveServer(fingerprint, format.OldestProtocol)
 	reply, err := r.transport.Call(ctx, recorder, transport.Small, rpc.RecordRefusal, message)
 	return err == nil && wire.NewDecoder(reply).Bool()
 }

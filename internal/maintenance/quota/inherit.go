@@ -10,6 +10,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 	"skerry/internal/storage/disk"
 )
@@ -40,7 +41,7 @@ func (e *Enforcer) inheritLedgers(ctx context.Context) {
 	defer cancel()
 	var sources []ledgerList
 	hasMeasurement := previous.number > 0
-	for _, reply := range e.transport.CallResponsiveServers(ctx, rpc.ListQuotaLedgers, nil) {
+	for _, reply := range e.transport.CallResponsiveServers(ctx, format.OldestProtocol, rpc.ListQuotaLedgers, nil) {
 		source := decodeLedgers(reply)
 		sources = append(sources, source)
 		hasMeasurement = hasMeasurement || source.isMeasured

@@ -12,6 +12,7 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 )
 
@@ -24,7 +25,7 @@ const (
 
 // selectCoordinator skips the peers that cannot measure.
 func (e *Enforcer) selectCoordinator(bucket string) int {
-	candidates := e.transport.ListResponsiveServers()
+	candidates := e.transport.ListResponsiveServers(format.OldestProtocol)
 	for {
 		server := e.transport.SelectServer(candidates, xxh3.HashString(bucket))
 		if server == e.transport.Self() || !e.sets.IsServerCutOff(server) {

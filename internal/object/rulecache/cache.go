@@ -11,6 +11,7 @@ import (
 	"skerry/internal/base/fair"
 	"skerry/internal/base/lru"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format"
 	"skerry/internal/format/recordname"
 	"skerry/internal/format/rpc"
 	"skerry/internal/object/bucket"
@@ -130,7 +131,7 @@ func (c *Cache) readRules(owner fair.Owner, bucketName string, result *read) {
 func (c *Cache) AnnounceChange(ctx context.Context, bucketName string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), announceTimeout)
 	defer cancel()
-	c.transport.CallResponsiveServers(ctx, rpc.InvalidateRules, []byte(bucketName))
+	c.transport.CallResponsiveServers(ctx, format.OldestProtocol, rpc.InvalidateRules, []byte(bucketName))
 }
 
 func (c *Cache) invalidateRules(bucketName string) {
