@@ -17,6 +17,8 @@ set -euo pipefail
 export SEED_TIMEOUT_SECONDS=600
 # A mutation is tried with every 20th seed, and so with one geometry.
 export MUTATION_SEED_STEP=20 MAX_MUTATION_SEED_COUNT=4000
+# A search also ends after this many other failures, such as panics, which may precede the expected violation in every seed.
+export MAX_OTHER_FAILURE_COUNT=50
 export FIRST_MOVE_SEED=1000000
 
 exit_with_usage() {
@@ -60,6 +62,11 @@ execute_seed() {
     -trace-file="$2.trace" >"$2.log" 2>&1
 }
 
+# Arguments: those of execute_seed.
+describe_failure() {
+  echo "seed=$1 $(grep -m 1 -oE '(VIOLATION|panic:|fatal error:|SIGQUIT).*' "$2.log")"
+}
+
 # Prints the summary of a seed that passes, and reports one that fails on stderr.
 check_seed() {
   local prefix=$OUTPUT_DIRECTORY/$1
@@ -67,14 +74,14 @@ check_seed() {
     grep -o 'summary .*' "$prefix.log"
     rm "$prefix.log" "$prefix.trace"
   else
-    echo "FAILED seed=$1 $(grep -m 1 -oE '(VIOLATION|panic:|fatal error:|SIGQUIT).*' "$prefix.log")" >&2
+    echo "FAILED $(describe_failure "$1" "$prefix")" >&2
   fi
 }
 
 # Arguments: seed count, first seed, name of the results file.
 run_seeds() {
   local results=$OUTPUT_DIRECTORY/$3
-  export -f execute_seed check_seed
+  export -f execute_seed describe_failure check_seed
   seq "$2" $(($2 + $1 - 1)) | xargs -P "$JOBS" -I {} bash -c 'check_seed {}' >"$results"
   awk '{ for (i = 5; i <= NF; i++) { split($i, pair, "="); totals[pair[1]] += pair[2] } }
     END { for (name in totals) printf "%12d %s\n", totals[name], name }' "$results" | sort -k 2
@@ -85,12 +92,16 @@ run_seeds() {
 # Arguments: name of a mutation, pattern of the violations that detect it, seed, optional schedule.
 search_violation() {
   local -x SKERRY_MUTATION=$1 SCHEDULE=${4:-}
-  local prefix=$OUTPUT_DIRECTORY/$1-$3 detections=$OUTPUT_DIRECTORY/$1.detections violation
-  [[ ! -e $detections ]] || return 0
+  local prefix=$OUTPUT_DIRECTORY/$1-$3 detections=$OUTPUT_DIRECTORY/$1.detections failures=$OUTPUT_DIRECTORY/$1.failures violation
+  if [[ -e $detections ]] || [[ -e $failures && $(wc -l <"$failures") -ge $MAX_OTHER_FAILURE_COUNT ]]; then
+    return
+  fi
   if execute_seed "$3" "$prefix"; then
     rm "$prefix.log" "$prefix.trace"
   elif violation=$(grep -m 1 -oE "VIOLATION ($2)" "$prefix.log"); then
     echo "after $(($3 % FIRST_MOVE_SEED / MUTATION_SEED_STEP + 1)) seeds: $violation" >>"$detections"
+  else
+    describe_failure "$3" "$prefix" >>"$failures"
   fi
 }
 
@@ -112,7 +123,7 @@ list_searches() {
 # Arguments: rows of the table of mutations.
 check_mutations_by_seeds() {
   build_simulation "${@%% *}"
-  export -f execute_seed search_violation
+  export -f execute_seed describe_failure search_violation
   list_searches "$@" | xargs -P "$JOBS" -L 1 bash -c 'search_violation "$@"' _
 }
 
@@ -143,7 +154,7 @@ check_mutations_by_tests() {
 check_mutations() {
   local table rows name missed_count=0
   table=$(go run ./test/simulation/cmd/mutate list "$@")
-  rm -f "$OUTPUT_DIRECTORY"/*.detections
+  rm -f "$OUTPUT_DIRECTORY"/*.{detections,failures}
   mapfile -t rows < <(grep ':Test' <<<"$table")
   [[ ${#rows[@]} -eq 0 ]] || check_mutations_by_tests "${rows[@]}"
   mapfile -t rows < <(grep -v ':Test' <<<"$table")
@@ -152,7 +163,7 @@ check_mutations() {
     if [[ -e $OUTPUT_DIRECTORY/$name.detections ]]; then
       echo "detected $name $(sort -n -k 2 "$OUTPUT_DIRECTORY/$name.detections" | head -n 1)"
     else
-      echo "MISSED $name" >&2
+      echo "MISSED $name $(head -n 1 "$OUTPUT_DIRECTORY/$name.failures" 2>/dev/null)" >&2
       missed_count=$((missed_count + 1))
     fi
   done <<<"$table"

@@ -83,7 +83,9 @@ var moveMutations = []mutation{
 	},
 	{
 		name: "relocation-condition", directory: "object/reference", function: "swapBatch",
-		original: "target.Condition.IfRevision = stored.Revision", replacement: "", violations: "linearizability",
+		original:    "target.Condition.IfRevision = stored.Revision",
+		replacement: "current, _ := r.writer.records.Get(ctx, target.Key, false); target.Condition.IfRevision = current.Revision",
+		test:        "maintenance/rebalance:TestRelocationKeepsConcurrentChanges",
 	},
 	{
 		name: "epoch-check-of-disks", directory: "kv/voter", function: "FindRole",

@@ -66,7 +66,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "extent-confirmation", directory: "extent/client", function: "Confirm",
-		replacement: "return nil", violations: "durability|redundancy",
+		replacement: "return nil", test: "extent/client:TestConfirmDoesNotCountSupersededIncarnation",
 	},
 	{
 		name: "incarnation-check", directory: "format/diskset", function: "IsSuperseded",
@@ -86,7 +86,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "stall-before-arrival", directory: "base/stall", function: "computeStallDelay",
-		replacement: "return 0", violations: "reordering",
+		replacement: "return 0", test: "kv:TestFreezeIsNotTakenForTheLeadOfAClientsClock",
 	},
 	{
 		name: "frozen-clock", directory: "base/stall", function: "AdvanceTo",
@@ -110,10 +110,11 @@ var mutations = []mutation{
 	},
 	{
 		name: "empty-disks-after-purge", directory: "cluster/quorum", function: "dropSuperseded",
-		original: "acceptsMissedPurge ||", replacement: "", violations: "recovery", firstSeed: 4,
+		original: "acceptsMissedPurge ||", replacement: "", test: "kv:TestSetRestartsAfterAPurgeWithLostDisks",
 	},
 	{
 		name: "majority-clock", directory: "cluster/quorum", function: "MajorityTime",
-		replacement: "return time.Now(), nil", violations: "expiry",
+		replacement: "wall, _ := s.Transport.Clock().WallTime(s.Transport.Self()); return wall, nil",
+		test:        "object/multipart:TestOneWrongClockExpiresNoUpload",
 	},
 }
