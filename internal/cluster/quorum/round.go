@@ -63,6 +63,10 @@ type Plan struct {
 	// pays for other disks, the round then fails if one refuses with errcode.Overloaded.
 	ReadsShards bool
 
+	// MemoryMethod, if set, replaces Method. A disk refuses it with errcode.IndexNotCached instead of seeking, and gets
+	// Method only after all other readable disks have been asked. Both must be safe to repeat.
+	MemoryMethod rpc.Method
+
 	// FailsOnSilence ends the round before its Timeout once it depends on servers that are silent.
 	// It is for a caller whose work another server, with other links, can take over.
 	FailsOnSilence bool
@@ -118,6 +122,8 @@ type Round struct {
 	initial      diskset.Mask // disks that Start asked
 	asked        diskset.Mask
 	replied      diskset.Mask
+	uncached     diskset.Mask // disks that have refused Plan.MemoryMethod. They left asked, and can enter it again.
+	requestCount int
 	calls        []transport.CallHandle // only if the plan cancels them
 	failure      *Error                 // nil until a disk fails
 	payloads     [][]byte
@@ -126,6 +132,7 @@ type Round struct {
 // step is what a Round does after an event.
 type step struct {
 	targets   diskset.Mask // disks to ask
+	uncached  diskset.Mask // as in Round
 	firstRank int
 
 	isFinal bool
@@ -175,6 +182,7 @@ func (r *Round) begin(preferred diskset.Mask) step {
 		r.timer = time.AfterFunc(maxCheckInterval, func() { r.performStep(r.checkDelay()) })
 	}
 	r.asked = preferred
+	r.requestCount = preferred.Count()
 	r.selectTargetsLocked(r.plan.Initial - preferred.Count())
 	r.initial = r.asked
 	return step{targets: r.initial}
@@ -255,10 +263,13 @@ func (r *Round) handleReply(position int, payload transport.Payload, err error) 
 func (r *Round) recordReply(position int, payload transport.Payload, err error) (step, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.replied |= diskset.MaskOf(position)
 	if err == nil {
 		err = r.decodeReplyLocked(position, payload)
 	}
+	if err != nil && r.isRunning && !r.uncached.Has(position) && errors.Is(err, errcode.IndexNotCached) {
+		return r.replaceUncachedDiskLocked(position), err
+	}
+	r.replied |= diskset.MaskOf(position)
 	var failed diskset.Mask
 	if err == nil {
 		r.tally.Accepted |= diskset.MaskOf(position)
@@ -278,6 +289,18 @@ func (r *Round) recordReply(position int, payload transport.Payload, err error) 
 		return r.replaceBusyDiskLocked(position), err
 	}
 	return r.advanceLocked((failed | superseded).Count()), err
+}
+
+// replaceUncachedDiskLocked spends no seek on a request beyond Plan.Minimum.
+func (r *Round) replaceUncachedDiskLocked(position int) step {
+	r.uncached |= diskset.MaskOf(position)
+	r.asked &^= diskset.MaskOf(position)
+	r.initial &^= diskset.MaskOf(position)
+	hasUntriedDisk := r.set.ReadablePositions()&^(r.asked|r.uncached|r.plan.Excluded) != 0
+	if expected := r.tally.Accepted | r.asked&^r.replied; !hasUntriedDisk && expected.Count() >= r.plan.Minimum {
+		return r.advanceLocked(0)
+	}
+	return r.advanceLocked(1)
 }
 
 // replaceBusyDiskLocked keeps a read that one disk has refused from becoming several reads of the others.
@@ -366,8 +389,14 @@ func (r *Round) newErrorLocked() *Error {
 }
 
 func (r *Round) selectTargetsLocked(count int) step {
-	next := step{targets: r.set.selectPositions(count, r.asked|r.plan.Excluded, !r.plan.ReadsShards), firstRank: r.asked.Count()}
+	next := step{uncached: r.uncached, firstRank: r.requestCount}
+	unavailable := r.asked | r.plan.Excluded
+	if r.uncached != 0 {
+		next.targets = r.set.selectPositions(count, unavailable|r.uncached|^r.set.ReadablePositions(), true)
+	}
+	next.targets |= r.set.selectPositions(count-next.targets.Count(), unavailable|next.targets, !r.plan.ReadsShards)
 	r.asked |= next.targets
+	r.requestCount += next.targets.Count()
 	return next
 }
 
@@ -387,7 +416,7 @@ func (r *Round) finishLocked(err error) step {
 		}
 	}
 	return step{isFinal: true, result: Result{
-		Accepted: r.tally.Accepted, Asked: r.asked, PurgeEpoch: r.tally.LowestPurgeEpoch(), Err: err,
+		Accepted: r.tally.Accepted, Asked: r.asked | r.uncached, PurgeEpoch: r.tally.LowestPurgeEpoch(), Err: err,
 	}}
 }
 
@@ -403,7 +432,7 @@ func (r *Round) measureLatencyLocked() time.Duration {
 
 func (r *Round) performStep(next step) {
 	if next.targets != 0 {
-		r.sendRequests(next.targets, next.firstRank)
+		r.sendRequests(next)
 	}
 	if !next.isFinal {
 		return
@@ -414,16 +443,21 @@ func (r *Round) performStep(next step) {
 	r.finish(next.result)
 }
 
-func (r *Round) sendRequests(targets diskset.Mask, rank int) {
+func (r *Round) sendRequests(next step) {
+	rank := next.firstRank
 	scratch := buffer.Get(requestBufferSize)
 	defer buffer.Put(scratch)
 	prefix := r.set.AppendPrefix(scratch[:0])
 	options := transport.CallOptions{
-		Class: r.plan.Class, Method: r.plan.Method, Owner: r.plan.Owner, Timeout: cmp.Or(r.plan.Timeout, defaultReplyTimeout),
+		Class: r.plan.Class, Owner: r.plan.Owner, Timeout: cmp.Or(r.plan.Timeout, defaultReplyTimeout),
 	}
 	for _, position := range r.set.preference {
-		if !targets.Has(position) {
+		if !next.targets.Has(position) {
 			continue
+		}
+		options.Method = r.plan.Method
+		if r.plan.MemoryMethod != 0 && !next.uncached.Has(position) && r.set.hasMemoryMethods(position) {
+			options.Method = r.plan.MemoryMethod
 		}
 		head, tail := r.exchange.AppendRequest(prefix, position, rank)
 		rank++

@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	scriptedMethod    = rpc.Method(1)
-	scriptedDiskCount = 8
+	scriptedMethod       = rpc.Method(1)
+	scriptedMemoryMethod = rpc.Method(2)
+	scriptedDiskCount    = 8
 )
 
 // scriptedDisk answers every request in the same way.
@@ -33,19 +34,32 @@ type scriptedDisk struct {
 	code   errcode.Code
 	epochs diskset.DiskEpochs
 
+	// isUncached refuses scriptedMemoryMethod.
+	isUncached bool
+
 	canceledCount atomic.Int32
 
 	reporter  *FaultReporter
 	condition DiskCondition
 }
 
-func (d *scriptedDisk) handleRequest(request *transport.Request) {
+func (d *scriptedDisk) handleRequest(request *transport.Request) { d.answer(request, d.code) }
+
+func (d *scriptedDisk) handleMemoryRequest(request *transport.Request) {
+	if d.isUncached {
+		d.answer(request, errcode.IndexNotCached)
+	} else {
+		d.answer(request, d.code)
+	}
+}
+
+func (d *scriptedDisk) answer(request *transport.Request, code errcode.Code) {
 	_, digest, err := ReadPrefix(wire.NewDecoder(request.Payload.Bytes), d.sets)
 	if err != nil {
 		request.Fail(err)
 		return
 	}
-	reply := append(d.set.AppendReplyPrefix(nil, digest, d.epochs, d.code), byte(d.set.Position))
+	reply := append(d.set.AppendReplyPrefix(nil, digest, d.epochs, code), byte(d.set.Position))
 	ctx, timer := request.Context(), time.After(d.delay)
 	go func() {
 		select {
@@ -84,6 +98,7 @@ func runScriptedSet(t *testing.T, test func(*testing.T, *scriptedSet)) {
 			s.disks[server].sets = NewSets(endpoint, topology.NewTracker(layout))
 			s.disks[server].set = s.disks[server].sets.Get(0)
 			endpoint.Handle(scriptedMethod, s.disks[server].handleRequest)
+			endpoint.Handle(scriptedMemoryMethod, s.disks[server].handleMemoryRequest)
 			s.disks[server].reporter = NewFaultReporter(endpoint, s.disks[server].sets, func(int) DiskCondition { return s.disks[server].condition })
 			endpoint.Start()
 		}
@@ -104,6 +119,25 @@ func (s *scriptedSet) runRound(plan Plan) (Result, time.Duration) {
 	startTime := time.Now()
 	result := new(Round).Run(s.Set, plan, emptyExchange{})
 	return result, time.Since(startTime)
+}
+
+func TestRoundSeeksOnlyOnTheDisksThatItsQuorumLacks(t *testing.T) {
+	runScriptedSet(t, func(t *testing.T, s *scriptedSet) {
+		const quorumSize, paused = 3, scriptedDiskCount - 1
+		s.network.Pause(fmt.Sprint("server", paused))
+		time.Sleep(time.Second)
+		for uncached := range diskset.MaskOf(paused) {
+			for position := range s.disks {
+				s.disks[position].isUncached = uncached.Has(position)
+			}
+			result, duration := s.runRound(Plan{MemoryMethod: scriptedMemoryMethod, Initial: quorumSize, Minimum: quorumSize})
+			require.NoError(t, result.Err)
+			require.Less(t, duration, 10*time.Millisecond)
+			require.Equal(t, quorumSize, result.Accepted.Count())
+			require.Equal(t, max(0, quorumSize-(paused-uncached.Count())), (result.Accepted & uncached).Count(), "uncached=%b", uncached)
+			require.Equal(t, diskset.MaskOf(result.Asked.Count())-1, result.Asked, "uncached=%b", uncached)
+		}
+	})
 }
 
 func TestRoundAsksFewDisksAndReplacesFailedOnes(t *testing.T) {

@@ -30,6 +30,8 @@ const (
 	DiskBusy      Code = 13
 	ShardNotFound Code = 14
 	ShardCorrupt  Code = 15
+	// IndexNotCached refuses a lookup that must not seek.
+	IndexNotCached Code = 19
 
 	// Refusals by a disk as a member of its set.
 	NotVoting      Code = 40
@@ -66,6 +68,7 @@ var descriptions = map[Code]string{
 	DiskBusy:            "disk queue is full",
 	ShardNotFound:       "shard not found",
 	ShardCorrupt:        "shard is corrupt",
+	IndexNotCached:      "row of the index is not in memory",
 	NotVoting:           "disk is offline or catching up",
 	Fenced:              "token is fenced",
 	Purged:              "request precedes a completed purge",

@@ -152,6 +152,9 @@ func (a *acquisition) planRound() quorum.Plan {
 		plan.Initial = k.set.DiskCount
 		return plan
 	}
+	if a.token == 0 { // A disk would fence the repetition of a token.
+		plan.MemoryMethod = rpc.GrantFromMemory
+	}
 	plan.HedgeCount = grantHedgeCount
 	plan.Latency = &k.holder.latency.grant
 	return plan

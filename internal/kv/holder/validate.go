@@ -30,7 +30,7 @@ func (k *keyState) validate(held *heldLock, state *record.State, batch ...*opera
 	voteCount := k.set.ValidationQuorum()
 	v.round.Start(k.set, quorum.Plan{
 		Class: transport.Control, Method: rpc.ValidateRecord, Initial: voteCount + spareValidatorCount, Minimum: voteCount,
-		Fatal: errcode.NewerRevision, Latency: &k.holder.latency.validate,
+		MemoryMethod: rpc.ValidateFromMemory, Fatal: errcode.NewerRevision, Latency: &k.holder.latency.validate,
 	}, v, v.finish)
 }
 

@@ -31,6 +31,16 @@ func ListHandlers() map[rpc.Method]func(*Voter, Call, []byte) error {
 		rpc.ReadRecords:    (*Voter).handleRead,
 		rpc.ScanRecords:    (*Voter).handleScan,
 		rpc.RepairRecord:   (*Voter).handleRepair,
+
+		rpc.GrantFromMemory:    forbidSeeks((*Voter).handleGrant),
+		rpc.ValidateFromMemory: forbidSeeks((*Voter).handleValidate),
+	}
+}
+
+func forbidSeeks(handler func(*Voter, Call, []byte) error) func(*Voter, Call, []byte) error {
+	return func(v *Voter, c Call, body []byte) error {
+		c.forbidsSeeks = true
+		return handler(v, c, body)
 	}
 }
 
@@ -41,6 +51,8 @@ type Call struct {
 	Digest  uint64
 	Epochs  diskset.DiskEpochs // taken before the request is executed
 	Sender  int                // position of the sender's disk, or -1
+	// forbidsSeeks makes loadKey return errcode.IndexNotCached instead of seeking.
+	forbidsSeeks bool
 }
 
 // Reply sends body, or the refusal that corresponds to err. For a one-way message it does nothing.

@@ -59,7 +59,7 @@ func (v *Voter) completeGrant(c Call, table *lock.Table, request message.GrantRe
 	if request.Detail == message.DetailNone {
 		return nil, v.checkServing(request.Key)
 	}
-	records, _, err := v.loadKey(table, request.Key)
+	records, _, err := v.loadKey(c, table, request.Key)
 	if err = cmp.Or(err, v.checkServing(request.Key)); err != nil {
 		return nil, err
 	}
@@ -71,9 +71,13 @@ func (v *Voter) completeGrant(c Call, table *lock.Table, request message.GrantRe
 	return v.encodeRevisions(ctx, prefix, []string{request.Key}, [][]revisioned.Record{records}, request.Detail, disk.Client)
 }
 
-func (v *Voter) loadKey(table *lock.Table, key string) (records []revisioned.Record, newest revisioned.Revision, err error) {
+func (v *Voter) loadKey(c Call, table *lock.Table, key string) (records []revisioned.Record, newest revisioned.Revision, err error) {
+	getRecords := v.store.Get
+	if c.forbidsSeeks {
+		getRecords = v.store.GetFromMemory
+	}
 	newest, err = table.LoadNewest(key, func() (newest revisioned.Revision, err error) {
-		if records, err = v.store.Get(key); len(records) > 0 {
+		if records, err = getRecords(key); len(records) > 0 {
 			newest = records[len(records)-1].Revision
 		}
 		return newest, err
@@ -163,7 +167,7 @@ func (v *Voter) handleValidate(c Call, body []byte) error {
 		return nil
 	}
 	v.Serve(c, func() ([]byte, error) {
-		_, newest, err := v.loadKey(table, request.Key)
+		_, newest, err := v.loadKey(c, table, request.Key)
 		if err != nil {
 			return nil, err
 		}

@@ -31,7 +31,7 @@ func (a *movingAverage) getAt(now time.Time) time.Duration {
 
 type counters struct {
 	Reads, ReadBytes, IndexReads atomic.Uint64
-	IndexLookups                 atomic.Uint64
+	IndexLookups, IndexSeeks     atomic.Uint64
 	Writes, WrittenBytes, Fsyncs atomic.Uint64
 	CorruptCount, ReclaimedBytes atomic.Uint64
 	ReadLatency, FsyncLatency    movingAverage

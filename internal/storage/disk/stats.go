@@ -22,6 +22,7 @@ func (s *Store) Stats() Stats {
 		Reads:             d.Reads.Load(),
 		ReadBytes:         d.ReadBytes.Load(),
 		IndexLookups:      d.IndexLookups.Load(),
+		IndexSeeks:        d.IndexSeeks.Load(),
 		IndexReads:        d.IndexReads.Load(),
 		Writes:            d.Writes.Load(),
 		WrittenBytes:      d.WrittenBytes.Load(),

@@ -84,8 +84,8 @@ type Stats struct {
 	RecordCount uint64
 	// Reads and ReadBytes cover the log and extent files. IndexReads counts block cache misses.
 	Reads, ReadBytes, IndexReads uint64
-	// IndexLookups counts the keys that were looked up individually.
-	IndexLookups                 uint64
+	// IndexLookups counts the keys that were looked up individually, and IndexSeeks the IndexReads that a hard disk had to serve.
+	IndexLookups, IndexSeeks     uint64
 	Writes, WrittenBytes, Fsyncs uint64
 	// Latencies are exponentially weighted moving averages.
 	ReadLatency, FsyncLatency time.Duration

@@ -21,10 +21,15 @@ import (
 
 const retryDelay = 5 * time.Millisecond
 
+// newContainedFS returns a filesystem whose uncached reads are queued in readClass.
+func (x *Index) newContainedFS(readClass scheduler.Class) vfs.FS {
+	return hookfs.Wrap(x.device.MaintenanceFS, func(call hookfs.Call) (int, error) { return x.containCall(call, readClass) })
+}
+
 // containCall conceals write errors, on which Pebble would end the process. The first one takes
 // the device offline, and every later modification is discarded.
-func (x *Index) containCall(call hookfs.Call) (int, error) {
-	size, err := x.runCall(call)
+func (x *Index) containCall(call hookfs.Call, readClass scheduler.Class) (int, error) {
+	size, err := x.runCall(call, readClass)
 	accessesTable := call.Operation&(hookfs.Read|hookfs.Lookup|hookfs.Create) != 0 && strings.HasSuffix(call.Path, ".sst")
 	if device.IsResourceExhausted(err) || accessesTable && x.device.GetError() != nil {
 		time.Sleep(retryDelay) // Pebble repeats failed background work at once
@@ -32,10 +37,10 @@ func (x *Index) containCall(call hookfs.Call) (int, error) {
 	return size, err
 }
 
-func (x *Index) runCall(call hookfs.Call) (int, error) {
+func (x *Index) runCall(call hookfs.Call, readClass scheduler.Class) (int, error) {
 	switch call.Operation {
 	case hookfs.Read:
-		return x.runRead(call)
+		return x.runRead(call, readClass)
 	case hookfs.Lookup:
 		_, err := call.Run()
 		if !errors.Is(err, vfs.ErrUnsupported) {
@@ -67,14 +72,14 @@ func (x *Index) runCall(call hookfs.Call) (int, error) {
 
 // runRead reports damage only for an error that persists while the device can read other blocks. An
 // outage would otherwise cost every affected disk a rebuild of its index.
-func (x *Index) runRead(call hookfs.Call) (int, error) {
+func (x *Index) runRead(call hookfs.Call, class scheduler.Class) (int, error) {
 	x.device.IndexReads.Add(1)
-	size, err := x.scheduleRead(call)
+	size, err := x.scheduleRead(call, class)
 	if !isMediumError(err) || x.device.RunCritical("read after a read error", x.device.Probe) != nil {
 		return size, err
 	}
 	if size == 0 { // a partial read has moved the file's offset
-		size, err = x.scheduleRead(call)
+		size, err = x.scheduleRead(call, class)
 	}
 	if isMediumError(err) {
 		x.ReportDamage(err)
@@ -83,17 +88,25 @@ func (x *Index) runRead(call hookfs.Call) (int, error) {
 }
 
 func isMediumError(err error) bool {
-	return err != nil && !errors.Is(err, io.EOF) && !device.IsResourceExhausted(err)
+	return err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, errcode.IndexNotCached) && !device.IsResourceExhausted(err)
 }
 
 // scheduleRead queues a read that needs a seek. Most index reads are served by the page cache.
-func (x *Index) scheduleRead(call hookfs.Call) (size int, err error) {
+func (x *Index) scheduleRead(call hookfs.Call, class scheduler.Class) (size int, err error) {
 	needsSeek := x.device.IsFileRotating(call.Path) && pagecache.NeedsDeviceRead(call.File, call.Offset, len(call.Data))
 	if !needsSeek {
 		return call.Run()
 	}
+	if mustAvoidSeek(call) {
+		return 0, errcode.IndexNotCached
+	}
+	x.device.IndexSeeks.Add(1)
+	if class == scheduler.Maintenance && x.isOversized.Load() {
+		// These pages would displace those that the Preloader keeps. An error leaves them to the kernel.
+		defer func() { _ = pagecache.Evict(call.File, call.Offset, int64(len(call.Data))) }()
+	}
 	for {
-		err = x.device.RunQueuedForFile(context.Background(), call.Path, scheduler.Client, func() (err error) {
+		err = x.device.RunQueuedForFile(context.Background(), call.Path, class, func() (err error) {
 			size, err = call.Run()
 			return err
 		})
@@ -135,9 +148,11 @@ func (f *indexFile) SyncTo(int64) (fullSync bool, err error) {
 // indexFS creates Pebble's files in memory once the device is offline.
 type indexFS struct {
 	vfs.FS
-	device      *device.Device
-	compactions *compactionFiles
-	memory      *vfs.MemFS
+	// sequentialFS is FS for compactions and long scans.
+	sequentialFS vfs.FS
+	device       *device.Device
+	compactions  *compactionFiles
+	memory       *vfs.MemFS
 }
 
 func (fs *indexFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -172,12 +187,11 @@ func (fs *indexFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 	if file, err := fs.memory.Open(fs.PathBase(path)); err == nil {
 		return file, nil
 	}
-	file, err := fs.FS.Open(path, options...)
 	// Pebble opens a table again with this option for each sequential reader.
-	if err == nil && slices.Contains(options, vfs.SequentialReadsOption) && fs.device.IsFileRotating(path) {
-		return &readAheadFile{File: file}, nil
+	if slices.Contains(options, vfs.SequentialReadsOption) && fs.device.IsFileRotating(path) {
+		return openReadAheadFile(fs.sequentialFS, path)
 	}
-	return file, err
+	return fs.FS.Open(path, options...)
 }
 
 // Lock needs no file: the Store has locked the whole directory.

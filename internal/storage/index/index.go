@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,7 +16,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/format/errcode"
 	"skerry/internal/storage/device"
-	"skerry/internal/storage/hookfs"
+	"skerry/internal/storage/scheduler"
 )
 
 // Index is a Pebble instance whose faults take only its own device offline.
@@ -27,6 +28,8 @@ type Index struct {
 	damagedPath   string
 	openSnapshots sync.WaitGroup
 	compactions   *compactionFiles
+	// isOversized is set by the Preloader while the tables exceed their memory.
+	isOversized atomic.Bool
 
 	newTablesMutex sync.Mutex
 	// newTableKeys holds the first key of each table that OpenNewTables has not opened.
@@ -52,7 +55,10 @@ func Open(settings Options) (*Index, error) {
 	x := &Index{device: settings.Device, logger: settings.Logger, damagedPath: settings.DamagedPath}
 	x.compactions = &compactionFiles{space: settings.Space, outputSizes: map[string]int64{}, obsoleteSizes: map[string]int64{}}
 	options := NewTableOptions(func() bool { return x.device.IsFileRotating(settings.Directory) })
-	options.FS = &indexFS{FS: hookfs.Wrap(x.device.MaintenanceFS, x.containCall), device: x.device, compactions: x.compactions, memory: vfs.NewMem()}
+	options.FS = &indexFS{
+		FS: x.newContainedFS(scheduler.Client), sequentialFS: x.newContainedFS(scheduler.Maintenance),
+		device: x.device, compactions: x.compactions, memory: vfs.NewMem(),
+	}
 	options.Cache = settings.Cache
 	options.Logger = x
 	options.MemTableSize = 64 << 10 // The overlay is the write buffer. A batch larger than this bypasses the memtable.
@@ -145,6 +151,9 @@ func (x *Index) CheckError(err error) error {
 	}
 	if errors.Is(err, errcode.DiskFull) {
 		return err // Only a compaction gets this error, and Pebble repeats it.
+	}
+	if errors.Is(err, errcode.IndexNotCached) {
+		return errcode.IndexNotCached
 	}
 	if device.IsResourceExhausted(err) {
 		return fmt.Errorf("%w: %w", errcode.DiskBusy, err)

@@ -14,14 +14,29 @@ const readAheadSize = 1 << 20
 // busy rotating disk each block would otherwise cost a seek. It is not safe for concurrent use.
 type readAheadFile struct {
 	vfs.File
+	size     int64
 	buffered []byte
 	offset   int64 // of buffered
+}
+
+// openReadAheadFile turns the kernel's own read-ahead off, which would bypass the scheduler.
+func openReadAheadFile(fs vfs.FS, path string) (vfs.File, error) {
+	file, err := fs.Open(path, vfs.RandomReadsOption)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &readAheadFile{File: file, size: info.Size()}, nil
 }
 
 func (f *readAheadFile) ReadAt(data []byte, offset int64) (int, error) {
 	isBuffered := offset >= f.offset && offset+int64(len(data)) <= f.offset+int64(len(f.buffered))
 	if !isBuffered {
-		window := make([]byte, max(len(data), readAheadSize))
+		// Bytes beyond the end would count as uncached.
+		window := make([]byte, max(int64(len(data)), min(readAheadSize, f.size-offset)))
 		size, err := f.File.ReadAt(window, offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return 0, err

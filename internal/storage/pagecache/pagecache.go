@@ -22,6 +22,7 @@ const BlockSize = 4096
 // Model is a file without a descriptor that has its own page cache, as those of package modeldisk do.
 type Model interface {
 	IsCached(offset int64, size int) bool
+	Evict(offset, size int64)
 }
 
 // NeedsDeviceRead reports whether reading size bytes at offset waits for a device. It is false for an in-memory file.
@@ -60,6 +61,10 @@ func CheckResidencyQueries() error {
 
 // Evict drops the clean pages of size bytes at offset. A size of 0 extends to the end of the file.
 func Evict(file vfs.File, offset, size int64) error {
+	if model, isModel := hookfs.UnwrapFile(file).(Model); isModel {
+		model.Evict(offset, size)
+		return nil
+	}
 	if file.Fd() == vfs.InvalidFd {
 		return nil
 	}

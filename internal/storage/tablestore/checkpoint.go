@@ -187,6 +187,9 @@ func (s *Store) publishSummary(current summary) {
 	s.mutex.Lock()
 	previous := s.snapshot
 	s.snapshot = created
+	if current.recordFloor != s.summary.recordFloor {
+		clear(s.prefetchedRows)
+	}
 	s.summary = current
 	s.maxLogSize = retainedBytes + s.computeActiveGarbageLimit(retainedBytes)
 	s.frozen = &overlay{}

@@ -38,6 +38,8 @@ type compactor struct {
 	lastActiveTime time.Time
 	lastActiveHead uint64
 	unsyncedSize   int
+	// prefetchedSpans contain the entries for which Store.prefetchRows last ran.
+	prefetchedSpans []log.Span
 	// nextRecompressionTime paces recompressIndex.
 	nextRecompressionTime time.Time
 }
@@ -272,8 +274,15 @@ func (c *compactor) compactSegments(selected []log.Span) error {
 	s := c.store
 	var obsolete []log.Span
 	var err error
-	for _, bounds := range selected {
+	defer func() {
+		if c.prefetchedSpans != nil {
+			s.setPrefetchedRows(nil)
+			c.prefetchedSpans = nil
+		}
+	}()
+	for index, bounds := range selected {
 		job := c.beginCompaction(bounds.Start, obsolete)
+		job.laterSources = selected[index+1:]
 		err = job.copyEntries()
 		if errors.Is(err, errcode.ShardCorrupt) {
 			s.keepDamagedSegment(bounds, err)

@@ -28,6 +28,8 @@ type indexWriter struct {
 	maxCountedKeys int
 	// dropsChanges is set if the index has no space for archived changes.
 	dropsChanges bool
+	// takePrefetchedRow is nil if the Store had none after the overlay was frozen. It adds none for that overlay's keys.
+	takePrefetchedRow func(indexKey []byte) (row []byte, found bool)
 	// key, value and records are reused between rows.
 	key, value []byte
 	records    []revisioned.Record
@@ -42,6 +44,9 @@ func (s *Store) applyOverlay(changes *overlay, previous summary, spans []log.Spa
 		db:           s.index.DB, minArchivedChanges: s.options.MinArchivedChanges,
 		batch: s.index.DB.NewBatchWithSize(changes.keyCount * typicalIndexRowSize), summary: previous,
 		measure: s.options.MeasureRecord, describeExtent: s.options.DescribeExtent, maxCountedKeys: s.options.CheckpointKeyCount,
+	}
+	if s.hasPrefetchedRows() {
+		w.takePrefetchedRow = s.takePrefetchedRow
 	}
 	w.summary.position = spans[len(spans)-1].End
 	w.summary.recordFloor = recordFloor
@@ -115,17 +120,30 @@ func (w *indexWriter) mergeTables(changes *overlay) error {
 	return errors.Join(err, iterator.Close())
 }
 
+// readRow returns the value of w.key, or nil. It is valid until the next use of iterator.
+func (w *indexWriter) readRow(iterator *pebble.Iterator) ([]byte, error) {
+	if w.takePrefetchedRow != nil {
+		if row, found := w.takePrefetchedRow(w.key); found {
+			return row, nil
+		}
+	}
+	if !iterator.SeekPrefixGE(w.key) {
+		return nil, iterator.Error()
+	}
+	return iterator.ValueAndErr()
+}
+
 // mergeKey reads the previous row, because it names the log entries that become garbage.
 func (w *indexWriter) mergeKey(iterator *pebble.Iterator, t log.Table, key string, operations []log.Operation) error {
 	w.key = appendIndexKey(w.key[:0], t, key)
 	w.records = w.records[:0]
-	var err error
-	existed := iterator.SeekPrefixGE(w.key)
+	row, err := w.readRow(iterator)
+	existed := len(row) > 0
 	if existed {
-		w.summary.replacedRowBytes += int64(len(w.key) + len(iterator.Value()))
-		w.records, err = decodeIndexValue(w.records, iterator.Value())
+		w.summary.replacedRowBytes += int64(len(w.key) + len(row))
+		w.records, err = decodeIndexValue(w.records, row)
 	}
-	if err = errors.Join(err, iterator.Error()); err != nil {
+	if err != nil {
 		return err
 	}
 	previousKeys := w.accountExtent(t, key, -1)

@@ -40,9 +40,12 @@ type ExtentVerifier func(catalogEnd uint64, lacksEntries bool) (removals []log.E
 
 // Recover loads the log, brings the index up to date with it, and starts a new run.
 func (s *Store) Recover(verifyExtents ExtentVerifier) error {
+	s.preloader = index.NewPreloader(s.device, s.volume.ResolvePath(volume.IndexDirectory), index.Residency{
+		MaxBytes: s.options.IndexMemoryBytes, GetAccess: getRowAccess, Position: s.volume.Identity().Position,
+	})
 	r := &recovery{Store: s, verifyExtents: verifyExtents}
 	for _, step := range []func() error{
-		r.loadCatalog, r.bindFlash, r.loadSegments, r.preloadIndex, r.loadIndex,
+		r.loadCatalog, r.bindFlash, r.loadSegments, r.preloadIndex, r.loadIndex, r.preloadIndex,
 		r.discardTornTail, r.replayLog, r.dropLostExtents, r.recoverState, r.startRun,
 	} {
 		if err := step(); err != nil {
@@ -86,10 +89,11 @@ func (r *recovery) loadSegments() error {
 }
 
 // preloadIndex precedes the replay, which looks up each of its keys. The disk takes no request before, so
-// its set avoids it instead of queueing lookups behind seeks.
+// its set avoids it instead of queueing lookups behind seeks. It runs twice, because only the open index
+// tells which rows to keep if they exceed their memory.
 func (r *recovery) preloadIndex() error {
 	if r.preloader.IsRequired() && !r.catalog.rebuildingIndex {
-		r.preloader.LoadTables(r.options.OnIndexLoad)
+		r.preloader.LoadTables(r.index, r.options.OnIndexLoad)
 	}
 	return nil
 }

@@ -24,6 +24,8 @@ import (
 type segmentCompaction struct {
 	*compactor
 	source log.Span
+	// laterSources are compacted next.
+	laterSources []log.Span
 	// isOldest is set if no earlier segment outlives source.
 	isOldest bool
 	// damageEnd is the end of the last bytes of the source that are no valid entry, or 0.
@@ -91,6 +93,10 @@ func (c *segmentCompaction) addToBatch(e *log.Entry) error {
 
 // copyBatch visits the keys in order, so that it reads each block of the index once.
 func (c *segmentCompaction) copyBatch() error {
+	if len(c.batch) == 0 {
+		return nil
+	}
+	batchStart := c.batch[0].Location.Position
 	slices.SortFunc(c.batch, func(a, b *log.Entry) int {
 		return cmp.Or(cmp.Compare(a.Table, b.Table), strings.Compare(a.Key, b.Key), cmp.Compare(a.Location.Position, b.Location.Position))
 	})
@@ -99,24 +105,29 @@ func (c *segmentCompaction) copyBatch() error {
 		if e.Kind == log.KindRemove {
 			copyEntry = c.copyRemoval
 		}
-		startTime := time.Now()
+		if err := c.prefetchIfUncached(e, batchStart); err != nil {
+			return err
+		}
 		if err := copyEntry(e); err != nil {
 			return err
 		}
-		c.store.paceIndexLookup(time.Since(startTime))
 	}
 	c.batch = nil
 	c.batchSize = 0
 	return nil
 }
 
-// paceIndexLookup delays background work after a lookup that needed a seek. The scheduler cannot tell
-// its reads from those of clients, so consecutive ones would saturate the disk.
-func (s *Store) paceIndexLookup(duration time.Duration) {
-	const minSeekDuration, pauseDuration = 4 * time.Millisecond, 60 * time.Millisecond
-	if duration >= minSeekDuration && !s.volume.Space.IsLow() && s.device.IsFileRotating(s.volume.ResolvePath(volume.IndexDirectory)) {
-		s.device.SleepWhileOnline(pauseDuration)
+// prefetchIfUncached reads the rows of the entries from batchStart on, also those of later segments, if that of e needs a seek.
+func (c *segmentCompaction) prefetchIfUncached(e *log.Entry, batchStart uint64) (err error) {
+	s := c.store
+	isPrefetched := slices.ContainsFunc(c.prefetchedSpans, func(covered log.Span) bool { return covered.Contains(e.Location.Position) })
+	if isPrefetched || !s.preloader.IsRequired() {
+		return nil
 	}
+	if _, err = s.getRecordsFromMemory(e.Table, e.Key); errors.Is(err, errcode.IndexNotCached) {
+		c.prefetchedSpans, err = s.prefetchRows(append([]log.Span{{Start: batchStart, End: c.source.End}}, c.laterSources...))
+	}
+	return err
 }
 
 // restoreRecords calls restoreRecord for the records of t that are left in the source after its valid

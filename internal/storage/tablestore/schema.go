@@ -7,6 +7,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format/revisioned"
+	"skerry/internal/storage/index"
 	"skerry/internal/storage/log"
 )
 
@@ -19,6 +20,17 @@ const (
 
 func appendIndexKey(b []byte, t log.Table, key string) []byte {
 	return append(append(b, firstTablePrefix+byte(t)), key...)
+}
+
+func getRowAccess(indexKey []byte) index.Access {
+	switch indexKey[0] {
+	case firstTablePrefix + byte(log.RecordTable):
+		return index.QuorumLookups
+	case changePrefix, firstTablePrefix + byte(log.ParentTable):
+		return index.Scans
+	default:
+		return index.LocalLookups
+	}
 }
 
 func appendIndexValue(b []byte, records []revisioned.Record) []byte {

@@ -80,6 +80,8 @@ type Store struct {
 	activeStart    uint64
 	summary        summary
 	indexBytes     uint64
+	// prefetchedRows has rows of snapshot by their index keys, and nil for an absent one. It is nil unless compaction needs it.
+	prefetchedRows map[string][]byte
 	// indexTableBytes is the part of indexBytes in current tables.
 	indexTableBytes int64
 	// maxLogSize is the size at which the log may exceed its garbage limit.
@@ -98,7 +100,6 @@ func New(v *volume.Volume, entries *wal.Log, options Options) *Store {
 		volume:             v,
 		device:             v.Device,
 		log:                entries,
-		preloader:          index.NewPreloader(v.Device, v.ResolvePath(volume.IndexDirectory), options.IndexMemoryBytes),
 		runID:              rand.Uint64() | 1,
 		accountCache:       accountCache{lock: semaphore.NewWeighted(1)},
 		checkpointSignal:   worker.NewWakeup(),
@@ -114,7 +115,7 @@ func (s *Store) Run() {
 	var workers sync.WaitGroup
 	workers.Go(s.runCheckpointer)
 	workers.Go(s.runCompactor)
-	workers.Go(s.preloader.Run)
+	workers.Go(func() { s.preloader.Run(s.index) })
 	workers.Wait()
 }
 

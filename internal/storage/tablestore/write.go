@@ -173,15 +173,11 @@ func (s *Store) updateKey(t log.Table, key string, update func(records []revisio
 }
 
 func (s *Store) tryUpdateKey(t log.Table, key string, update func(records []revisioned.Record) error) error {
-	v, err := s.acquireView()
+	v, records, err := s.acquireViewOfKey(t, key)
 	if err != nil {
 		return err
 	}
 	defer v.Release()
-	records, err := v.getIndexed(t, key)
-	if err != nil {
-		return err
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if v.active != s.active {

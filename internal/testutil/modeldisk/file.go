@@ -1,6 +1,7 @@
 package modeldisk
 
 import (
+	"maps"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -73,6 +74,15 @@ func (f *file) IsCached(offset int64, size int) bool {
 		}
 	}
 	return true
+}
+
+// Evict implements pagecache.Model.
+func (f *file) Evict(offset, size int64) {
+	f.disk.mutex.Lock()
+	defer f.disk.mutex.Unlock()
+	maps.DeleteFunc(f.inode.cachedPages, func(page int64, _ bool) bool {
+		return page*pagecache.BlockSize >= offset && (size == 0 || (page+1)*pagecache.BlockSize <= offset+size)
+	})
 }
 
 func (f *file) cachePages(offset int64, size int) {

@@ -18,6 +18,14 @@ var loadMutations = []mutation{
 		replacement: "return 0", test: "../test/load:TestRollingRebootLeavesThePipelineFast",
 	},
 	{
+		name: "load-index-prefetch", directory: "storage/tablestore", function: "prefetchIfUncached",
+		replacement: "return nil", test: "storage/tablestore:TestCompactionReadsAnUncachedIndexSequentially",
+	},
+	{
+		name: "load-index-refusal", directory: "storage/index", function: "mustAvoidSeek",
+		replacement: "return false", test: "kv:TestReadsNeedNoSeeksWithHalfOfTheIndexInMemory",
+	},
+	{
 		name: "load-outage-slots", directory: "base/fair", function: "ReleasePermit",
 		replacement: "return", test: "../test/load:TestLostGroupDoesNotDelayOtherGroups",
 	},

@@ -113,6 +113,21 @@ var mutations = []mutation{
 		original: "acceptsMissedPurge ||", replacement: "", test: "kv:TestSetRestartsAfterAPurgeWithLostDisks",
 	},
 	{
+		name: "prefetched-row-is-used-once", directory: "storage/tablestore", function: "takePrefetchedRow",
+		original: "delete(s.prefetchedRows, string(indexKey))", replacement: "",
+		test: "storage/tablestore:TestPrefetchedRowsFollowConcurrentWrites",
+	},
+	{
+		name: "prefetch-beside-checkpoint", directory: "storage/tablestore", function: "addPrefetchedRow",
+		original: "indexKey[1:]) == nil", replacement: "indexKey[1:]) == nil || true",
+		test: "storage/tablestore:TestPrefetchedRowsFollowConcurrentWrites",
+	},
+	{
+		name: "prefetch-from-current-snapshot", directory: "storage/tablestore", function: "addPrefetchedRow",
+		original: "v.Snapshot != s.snapshot", replacement: "false",
+		test: "storage/tablestore:TestPrefetchedRowsFollowConcurrentWrites",
+	},
+	{
 		name: "majority-clock", directory: "cluster/quorum", function: "MajorityTime",
 		replacement: "wall, _ := s.Transport.Clock().WallTime(s.Transport.Self()); return wall, nil",
 		test:        "object/multipart:TestOneWrongClockExpiresNoUpload",
