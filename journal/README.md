@@ -29,6 +29,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Disk: 30 minutes with all background work](disk-long-run.md)
 - [Disk: an overload that sustained itself](disk-overload.md)
 - [Disk: index block size, and 50 million records](disk-index-blocks.md)
+- [Index: compression](index-compression.md)
 - [Disk lifecycle and the cluster state](disk-lifecycle.md)
 - [Disk: writes that neither block nor read the index](disk-overlay.md)
 - [Disk: one seek per commit](disk-prewritten-log.md)
@@ -113,6 +114,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Go runtime defaults](runtime-defaults.md)
 - [Huge pages for the heap](huge-pages.md)
 - [Rotating the root key and the cluster secret](secret-rotation.md)
+- [The cost of a status](status-cost.md)
 - [What `healthy` means](status-healthy.md)
 
 ## Fault tests

@@ -1,6 +1,6 @@
 # Cluster-wide views without a collector
 
-Status: current.
+Status: current, except that scrapes now [share one status](status-cost.md).
 
 **Problem.** The console must plot the whole cluster from any server, alerts need each set's quorum, and neither may take a
 noticeable share of the 600 µs of CPU that a request has.
