@@ -1,0 +1,169 @@
+package transfer
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"skerry/internal/base/fair"
+	"skerry/internal/base/worker"
+	"skerry/internal/object"
+	"skerry/internal/object/multipart"
+	"skerry/internal/server"
+	"skerry/internal/storage/scheduler"
+	"skerry/internal/testutil/drivemodel"
+	"skerry/internal/testutil/testnode"
+)
+
+var (
+	uploadCount     = flag.Int("uploads", 32, "concurrent uploads")
+	uploadMiB       = flag.Int64("upload-mib", 96, "size of each upload")
+	partConcurrency = flag.Int("part-concurrency", 1, "parts that each multipart upload sends at once")
+)
+
+// clientBytesPerSecond is the rate at which one core computes MD5.
+const clientBytesPerSecond = 500e6
+
+// pacedZeros is an endless body that arrives at clientBytesPerSecond.
+type pacedZeros struct{}
+
+func (pacedZeros) Read(b []byte) (int, error) {
+	clear(b)
+	time.Sleep(time.Duration(float64(len(b)) / clientBytesPerSecond * float64(time.Second)))
+	return len(b), nil
+}
+
+func newPacedBody(size int64) object.Body {
+	return object.Body{Reader: io.LimitReader(pacedZeros{}, size), Size: size}
+}
+
+func TestConcurrentPuts(t *testing.T) {
+	measureUploads(t, func(c *cluster, index int, key string) error {
+		request := object.PutRequest{Bucket: bucket, Key: key, Body: newPacedBody(*uploadMiB << 20)}
+		_, err := c.selectGateway(index).Objects.PutObject(fair.WithOwner(c.t.Context(), fair.HashAccessKey("uploads")), request)
+		return err
+	})
+}
+
+func TestMultipartUploads(t *testing.T) {
+	measureUploads(t, func(c *cluster, index int, key string) error {
+		ctx := fair.WithOwner(c.t.Context(), fair.HashAccessKey("uploads"))
+		created, err := c.selectGateway(index).Uploads.CreateUpload(ctx, multipart.CreateUploadRequest{Bucket: bucket, Key: key})
+		if err != nil {
+			return err
+		}
+		parts := make([]multipart.CompletedPart, *uploadMiB<<20/partSize)
+		worker.RunConcurrently(parts, *partConcurrency, func(offset int, _ multipart.CompletedPart) {
+			part, err := c.selectGateway(index+offset).Uploads.PutPart(ctx, created.UploadRef, offset+1, newPacedBody(partSize))
+			assert.NoError(c.t, err)
+			parts[offset] = multipart.CompletedPart{Number: offset + 1, ETag: part.ETag}
+		})
+		_, err = c.selectGateway(index).Uploads.CompleteUpload(ctx, multipart.CompleteRequest{UploadRef: created.UploadRef, Parts: parts})
+		return err
+	})
+}
+
+func (c *cluster) selectGateway(index int) *server.Node { return c.Nodes[index%len(c.Nodes)] }
+
+// measureUploads runs all uploads at once, and without the peak load then all downloads of their objects.
+func measureUploads(t *testing.T, upload func(c *cluster, index int, key string) error) {
+	runCluster(t, testnode.Options{ServerCount: serverCount}, func(c *cluster) {
+		data := c.loadSet(0, 1000, 1)
+		c.enableDelays()
+		load, stop := c.startPeakLoad(c.Nodes, []dataSet{data})
+		defer stop()
+		load.takeLatencies()
+		keys := c.generateKeys("upload", 0, *uploadCount)
+		c.measureTransfers("uploads", keys, upload)
+		if !*isIdle {
+			t.Logf("peak load: %s", load.takeLatencies())
+			return
+		}
+		c.measureTransfers("downloads", keys, func(c *cluster, index int, key string) error {
+			found, err := c.selectGateway(index).Objects.GetObject(t.Context(), object.GetRequest{Bucket: bucket, Key: key})
+			if err != nil {
+				return err
+			}
+			return found.WriteBody(t.Context(), io.Discard)
+		})
+	})
+}
+
+// measureTransfers logs the rate of transfer for all keys at once, and how the disks spent that time.
+func (c *cluster) measureTransfers(name string, keys []string, transfer func(c *cluster, index int, key string) error) {
+	before, startTime := c.sumDiskCounters(), time.Now()
+	stopSampling := c.sampleUtilization()
+	durations := make([]time.Duration, len(keys))
+	var failureCount atomic.Int64
+	worker.RunConcurrently(keys, len(keys), func(index int, key string) {
+		if !assert.NoError(c.t, transfer(c, index, key)) {
+			failureCount.Add(1)
+		}
+		durations[index] = time.Since(startTime).Round(10 * time.Millisecond)
+	})
+	seconds, after := time.Since(startTime).Seconds(), c.sumDiskCounters()
+	slices.Sort(durations)
+	var reencodedCount uint64
+	for _, node := range c.Nodes {
+		reencodedCount += node.Extents.Stats().ReencodedCount
+	}
+	successBytes := float64((int64(len(keys)) - failureCount.Load()) * *uploadMiB << 20)
+	c.t.Logf("%s: %.0f MB/s, %d failures, %d re-encodings; half after %v, 90%% after %v, all after %v", name, successBytes/seconds/1e6,
+		failureCount.Load(), reencodedCount, durations[len(keys)/2], durations[len(keys)*9/10], durations[len(keys)-1])
+	diskSeconds := seconds * serverCount
+	c.t.Logf("each disk: %.0f%% busy (%s); per second %.0f MB written, %.0f MB read, %.0f write seeks, %.0f read seeks, %.0f flushes",
+		100*(after.BusySeconds-before.BusySeconds)/diskSeconds, stopSampling(),
+		float64(after.WriteBytes-before.WriteBytes)/diskSeconds/1e6, float64(after.ReadBytes-before.ReadBytes)/diskSeconds/1e6,
+		float64(after.WriteSeeks-before.WriteSeeks)/diskSeconds, float64(after.ReadSeeks-before.ReadSeeks)/diskSeconds,
+		float64(after.Flushes-before.Flushes)/diskSeconds)
+}
+
+func (c *cluster) sumDiskCounters() (sum drivemodel.Counters) {
+	for index := range c.Nodes {
+		for _, disk := range c.GetHardDisks(index) {
+			counters := disk.GetCounters()
+			sum.BusySeconds += counters.BusySeconds
+			sum.ReadBytes += counters.ReadBytes
+			sum.WriteBytes += counters.WriteBytes
+			sum.ReadSeeks += counters.ReadSeeks
+			sum.WriteSeeks += counters.WriteSeeks
+			sum.Flushes += counters.Flushes
+		}
+	}
+	return sum
+}
+
+// sampleUtilization returns a function that describes the share of each class in the disks' busy time until its call.
+func (c *cluster) sampleUtilization() (stop func() string) {
+	stopped, result := make(chan struct{}), make(chan string)
+	go func() {
+		var sums [scheduler.ClassCount]float64
+		var total float64
+		for {
+			select {
+			case <-stopped:
+				result <- fmt.Sprintf("of that, reads %.0f%%, commits %.0f%%, streams %.0f%%, healing %.0f%%, maintenance %.0f%%",
+					100*sums[scheduler.Client]/total, 100*sums[scheduler.Commit]/total, 100*sums[scheduler.Bulk]/total,
+					100*sums[scheduler.Heal]/total, 100*sums[scheduler.Maintenance]/total)
+				return
+			case <-time.After(100 * time.Millisecond):
+			}
+			for _, node := range c.Nodes {
+				for class, utilization := range node.Replicas.Store(0).GetLoad().Utilization {
+					sums[class] += utilization
+					total += utilization
+				}
+			}
+		}
+	}()
+	return func() string {
+		close(stopped)
+		return <-result
+	}
+}
