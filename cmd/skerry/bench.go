@@ -44,19 +44,20 @@ type benchRunCommand struct {
 	Prefix        string   `group:"Target" default:"bench" help:"First component of every key."`
 	SignPayload   bool     `group:"Target" help:"Sign the SHA-256 of each body instead of UNSIGNED-PAYLOAD."`
 
-	Phase         bench.Phase     `group:"Data" default:"all" enum:"all,load,run" help:"Write the data set (load), use an existing one (run), or both (all)."`
-	Keys          int             `group:"Data" help:"Number of keys (pipeline: of indexes). The default depends on the workload."`
-	Size          bench.SizeRange `group:"Data" placeholder:"SIZE[-MAX]" help:"Object size or log-uniform range, such as 1KiB-64KiB. The default depends on the workload."`
-	Manifests     int             `group:"Data" default:"1000" help:"Number of manifests in pipeline."`
-	Files         int             `group:"Data" default:"16" help:"Number of large files in pipeline."`
-	FileSize      bench.Size      `group:"Data" default:"256MiB" help:"Size of each large file in pipeline."`
-	PartSize      bench.Size      `group:"Data" default:"16MiB" help:"Part size of multipart uploads."`
-	RangeSize     bench.Size      `group:"Data" default:"64KiB" help:"Bytes read by a range request."`
-	AuditKeys     int             `group:"Data" default:"20000" help:"Maximum number of created keys to read back after the run."`
-	Seed          uint64          `group:"Data" help:"Seed of key popularity and operation order; new for each run by default."`
-	SeededObjects int             `group:"Data" placeholder:"INT" help:"Use this many objects that test/harddisk has written to the disks, instead of loaded objects and files."`
-	DataSeed      uint64          `group:"Data" help:"Seed of those objects."`
-	OnlyDisk      string          `group:"Data" placeholder:"SERVER:PATH" help:"With --phase load and --config, write only the keys that have shards on this disk."`
+	Phase           bench.Phase     `group:"Data" default:"all" enum:"all,load,run" help:"Write the data set (load), use an existing one (run), or both (all)."`
+	Keys            int             `group:"Data" help:"Number of keys (pipeline: of indexes). The default depends on the workload."`
+	Size            bench.SizeRange `group:"Data" placeholder:"SIZE[-MAX]" help:"Object size or log-uniform range, such as 1KiB-64KiB. The default depends on the workload."`
+	Manifests       int             `group:"Data" default:"1000" help:"Number of manifests in pipeline."`
+	Files           int             `group:"Data" default:"16" help:"Number of large files in pipeline."`
+	FileSize        bench.Size      `group:"Data" default:"256MiB" help:"Size of each large file in pipeline."`
+	PartSize        bench.Size      `group:"Data" default:"16MiB" help:"Part size of multipart uploads."`
+	PartConcurrency uint8           `group:"Data" default:"1" help:"Parts that each multipart upload sends at once."`
+	RangeSize       bench.Size      `group:"Data" default:"64KiB" help:"Bytes read by a range request."`
+	AuditKeys       int             `group:"Data" default:"20000" help:"Maximum number of created keys to read back after the run."`
+	Seed            uint64          `group:"Data" help:"Seed of key popularity and operation order; new for each run by default."`
+	SeededObjects   int             `group:"Data" placeholder:"INT" help:"Use this many objects that test/harddisk has written to the disks, instead of loaded objects and files."`
+	DataSeed        uint64          `group:"Data" help:"Seed of those objects."`
+	OnlyDisk        string          `group:"Data" placeholder:"SERVER:PATH" help:"With --phase load and --config, write only the keys that have shards on this disk."`
 
 	Rate          float64       `group:"Load" help:"Operations per second of all processes together, in an open loop. Without it, the loop is closed."`
 	Clients       int           `group:"Load" help:"Clients of the closed loop in this process. The default depends on the workload."`
@@ -81,7 +82,7 @@ func (c *benchRunCommand) Run(ctx context.Context) (err error) {
 		AccessKey: c.AccessKey, SecretKey: c.SecretKey, Bucket: c.Bucket, Prefix: c.Prefix, SignPayload: c.SignPayload,
 		Workload: c.Workload, Phase: c.Phase, Seed: c.Seed, KeyCount: c.Keys, Sizes: c.Size,
 		ManifestCount: c.Manifests, FileCount: c.Files, FileSize: c.FileSize,
-		PartSize: c.PartSize, RangeSize: c.RangeSize, AuditKeyCount: c.AuditKeys,
+		PartSize: c.PartSize, PartConcurrency: int(c.PartConcurrency), RangeSize: c.RangeSize, AuditKeyCount: c.AuditKeys,
 		Rate: c.Rate, ClientCount: c.Clients, MaxInFlight: c.MaxInFlight, MaxOperations: c.MaxOperations,
 		WarmUp: c.WarmUp, Duration: c.Duration, AttemptCount: c.Attempts, Timeout: c.Timeout,
 		ProcessIndex: c.ProcessIndex, ProcessCount: c.ProcessCount, Windows: c.Window, ServerPIDs: c.ServerPID,

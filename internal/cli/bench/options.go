@@ -65,7 +65,9 @@ type Options struct {
 	FileCount     int
 	FileSize      Size
 	PartSize      Size
-	RangeSize     Size
+	// PartConcurrency is the number of parts that an upload sends at once. 0 means 1.
+	PartConcurrency int
+	RangeSize       Size
 	// AuditKeyCount limits the created keys that are read back after the run.
 	AuditKeyCount int
 

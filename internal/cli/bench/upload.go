@@ -5,6 +5,9 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/api/sigv4"
 )
@@ -59,7 +62,38 @@ func (c *client) putObject(key string, body *content) error {
 	return err
 }
 
-// putMultipart uploads the parts of body one after another.
+// putParts uploads body with Options.PartConcurrency parts in flight.
+func (c *client) putParts(key, query string, body *content) ([]uploadedPart, error) {
+	partSize := int64(c.options.PartSize)
+	parts := make([]uploadedPart, max(1, (body.size+partSize-1)/partSize))
+	senders := make([]*client, min(max(1, c.options.PartConcurrency), len(parts)))
+	var startedCount atomic.Int64
+	var group errgroup.Group
+	for senderIndex := range senders {
+		sender := c.newClient(c.random.Uint64())
+		senders[senderIndex] = sender
+		group.Go(func() error {
+			for number := int(startedCount.Add(1)); number <= len(parts); number = int(startedCount.Add(1)) {
+				offset := int64(number-1) * partSize
+				etag, err := sender.putRange(key, "partNumber="+strconv.Itoa(number)+"&"+query, body, offset, min(body.size, offset+partSize))
+				if err != nil {
+					startedCount.Store(int64(len(parts)))
+					return err
+				}
+				parts[number-1] = uploadedPart{number, etag}
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	for _, sender := range senders {
+		c.outcome.byteCount += sender.outcome.byteCount
+		c.outcome.isCaught = c.outcome.isCaught || sender.outcome.isCaught
+		c.outcome.retriedErrors = append(c.outcome.retriedErrors, sender.outcome.retriedErrors...)
+	}
+	return parts, err
+}
+
 func (c *client) putMultipart(key string, body *content) error {
 	upload, err := fetchDocumentWithRetries[initiateUploadResult](c, &request{method: http.MethodPost, key: key, query: "uploads="})
 	if err != nil {
@@ -67,14 +101,8 @@ func (c *client) putMultipart(key string, body *content) error {
 	}
 	query := string(sigv4.AppendEscaped([]byte("uploadId="), upload.UploadID, false))
 	var completion completeUploadRequest
-	partSize := int64(c.options.PartSize)
-	for offset := int64(0); offset == 0 || offset < body.size; offset += partSize {
-		partNumber := len(completion.Parts) + 1
-		etag, err := c.putRange(key, "partNumber="+strconv.Itoa(partNumber)+"&"+query, body, offset, min(body.size, offset+partSize))
-		if err != nil {
-			return err
-		}
-		completion.Parts = append(completion.Parts, uploadedPart{partNumber, etag})
+	if completion.Parts, err = c.putParts(key, query, body); err != nil {
+		return err
 	}
 	document, err := xml.Marshal(completion)
 	if err != nil {
