@@ -89,6 +89,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Atomic multipart completion](object-multipart.md)
 - [The packages of the object layer](object-packages.md)
 - [One fair queue](fair-queue.md)
+- [Credits from the disks](disk-credits.md)
 - [Admission control](s3-admission.md)
 - [Throughput far beyond saturation](overload-collapse.md)
 - [Idle and slow connections](s3-connections.md)

@@ -32,6 +32,7 @@ const (
 	Compaction
 
 	accessKeyBit Owner = 1 << 31
+	shortWorkBit Owner = 1 << 30
 )
 
 var taskNames = map[Owner]string{
@@ -46,6 +47,9 @@ func HashAccessKey(accessKeyID string) Owner {
 
 // IsAccessKey reports whether o is a result of HashAccessKey.
 func (o Owner) IsAccessKey() bool { return o&accessKeyBit != 0 }
+
+// ForShortWork returns a second owner, whose share keeps the short work of o from queuing behind its long work.
+func (o Owner) ForShortWork() Owner { return o ^ shortWorkBit }
 
 // String returns the name of a task, or else the number.
 func (o Owner) String() string {

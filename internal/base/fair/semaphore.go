@@ -55,6 +55,28 @@ func (s *Semaphore) AcquireAdmitted(ctx context.Context, weight int64) (*Permit,
 	return s.acquire(ctx, weight, false)
 }
 
+// TryAcquire is Acquire, but returns ErrOverloaded instead of waiting.
+func (s *Semaphore) TryAcquire(ctx context.Context, weight int64) (*Permit, error) {
+	permit := &Permit{semaphore: s, owner: GetOwner(ctx), weight: weight}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.tryTakeLocked(permit, time.Now()) {
+		return nil, ErrOverloaded
+	}
+	return permit, nil
+}
+
+func (s *Semaphore) tryTakeLocked(permit *Permit, now time.Time) bool {
+	state := s.queue.getOwnerState(permit.owner, now)
+	isFree := s.queue.Len() == 0 && s.fitsLimitLocked(permit.weight)
+	isTaken := isFree || state.entries.Len() == 0 && s.fitsShareLocked(state, permit.weight)
+	if isTaken {
+		s.queue.RecordStart(permit.owner, permit.weight, now)
+		s.addWeightLocked(state, permit.weight)
+	}
+	return isTaken
+}
+
 func (s *Semaphore) acquire(ctx context.Context, weight int64, mayRefuse bool) (*Permit, error) {
 	select {
 	case <-ctx.Done(): // ctx.Err can cost a system call.
@@ -77,11 +99,7 @@ func (s *Semaphore) takeOrEnqueue(permit *Permit, mayRefuse bool) (*Entry[chan s
 	now := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	state := s.queue.getOwnerState(permit.owner, now)
-	isFree := s.queue.Len() == 0 && s.fitsLimitLocked(permit.weight)
-	if isFree || state.entries.Len() == 0 && s.fitsShareLocked(state, permit.weight) {
-		s.queue.RecordStart(permit.owner, permit.weight, now)
-		s.addWeightLocked(state, permit.weight)
+	if s.tryTakeLocked(permit, now) {
 		return nil, nil
 	}
 	if mayRefuse {

@@ -62,7 +62,7 @@ type Client struct {
 	// uncopiedWrites bounds the downloads that pass a whole reply buffer to their client.
 	uncopiedWrites *semaphore.Weighted
 
-	progress growing.Array[writeProgress] // by set
+	credits growing.Array[diskWindows] // by set
 
 	setPins growing.Array[setPin] // by set
 

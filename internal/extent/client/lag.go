@@ -1,7 +1,6 @@
 package client
 
 import (
-	"sync/atomic"
 	"time"
 
 	"skerry/internal/extent/message"
@@ -41,22 +40,20 @@ func (r round) hasLagged(timeout time.Duration) bool {
 	return !r.quorumAt.IsZero() && time.Since(r.quorumAt) > timeout+2*r.quorumAt.Sub(r.startedAt)
 }
 
-// writeProgress has the time of each disk's latest acknowledgment to this gateway, by position.
-type writeProgress [diskset.MaxDiskCount]atomic.Pointer[time.Time]
-
-func (p *writeProgress) recordAcknowledgment(position int) { p[position].Store(new(time.Now())) }
-
-func (p *writeProgress) isAdvancing(position int) bool {
-	latest := p[position].Load()
-	return latest != nil && time.Since(*latest) < message.LagTimeout
-}
-
 // deactivateStragglers runs each PollInterval while the writer waits for stripe.
 func (w *stripeWriter) deactivateStragglers(stripe *stripeWrite, acknowledged diskset.Mask) {
 	c := w.client
 	for position := range (w.active &^ acknowledged).Positions() {
+		stream := &w.streams[position]
+		if time.Since(stripe.startedAt) > message.LagTimeout/3 {
+			stream.window.Poll()
+		}
 		// A required disk that still advances only slows the stream: a rewrite would add to its load.
-		if stripe.hasLagged(message.LagTimeout) && !c.progress.At(w.set).isAdvancing(position) {
+		isAdvancing := stream.window.HasProgressedWithin(message.LagTimeout)
+		if stream.stalledTime += message.PollInterval; isAdvancing {
+			stream.stalledTime = 0
+		}
+		if stripe.hasLagged(message.LagTimeout) && !isAdvancing || stream.stalledTime > message.QuorumTimeout {
 			c.sets.Get(w.set).Health[position].RecordFailure()
 			w.deactivate(position, message.ErrDiskTimeout)
 		} else if w.isDurable(acknowledged) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/base/fair"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
@@ -59,9 +60,17 @@ func (w *stripeWriter) tryPutConfirmed(ctx context.Context, data stripeData, sou
 		exchange.stored[e.FindPosition(shardIndex, c.geometry.DiskCount)] = stored
 	}
 	err := w.confirmEarly(ctx, func(context.Context) error {
+		// A wait here, with the credits of some disks, could deadlock. The stripe writer waits for each disk separately.
+		for position := range (e.GetMembers(c.geometry.DiskCount) & w.active).Positions() {
+			permit, err := c.getWindow(w.set, position).TryAcquire(ctx, e.StoredShardSize())
+			if err != nil {
+				return err
+			}
+			defer permit.Release()
+		}
 		// As in Confirm, a write quorum reveals every superseded incarnation.
 		plan := quorum.Plan{
-			Class: transport.Small, Method: rpc.PutShard, Timeout: putTimeout,
+			Class: transport.Small, Method: rpc.PutShard, Timeout: putTimeout, Owner: fair.GetOwner(ctx),
 			Initial: c.geometry.DiskCount, Minimum: c.geometry.WriteQuorum(),
 		}
 		return new(quorum.Round).Run(c.sets.Get(w.set), plan, exchange).Err

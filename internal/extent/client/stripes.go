@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"skerry/internal/base/erasure"
+	"skerry/internal/base/fair"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
 	"skerry/internal/extent/message"
@@ -41,16 +42,6 @@ type stripeWriter struct {
 	omitted       diskset.Mask // disks that seemed unresponsive when the extent began
 	diskErrors    []error
 	isConfirmed   bool // by tryPutConfirmed
-}
-
-// shardStream is the sequence of writes to one disk.
-type shardStream struct {
-	ctx     context.Context
-	cancel  context.CancelFunc
-	session diskSession    // at the first write
-	pending sync.WaitGroup // writes that the commit must follow
-	// causedDelay is the time for which the writer has waited for this disk although it was not required.
-	causedDelay time.Duration
 }
 
 // stripeWrite is one stripe on its way to the disks.
@@ -174,12 +165,13 @@ func (c *Client) newStripeWriter(target destination) *stripeWriter {
 }
 
 // openStreams follows the choice of the extent's disks.
-func (w *stripeWriter) openStreams() {
+func (w *stripeWriter) openStreams(owner fair.Owner) {
 	w.openedAt = time.Now()
 	w.active &= w.extent.GetMembers(w.client.geometry.DiskCount)
 	for position := range w.active.Positions() {
 		stream := &w.streams[position]
-		stream.ctx, stream.cancel = context.WithCancel(w.client.lifetime)
+		stream.ctx, stream.cancel = context.WithCancel(fair.WithOwner(w.client.lifetime, owner))
+		stream.window = w.client.getWindow(w.set, position)
 		stream.session = w.client.getDiskSession(w.set, position)
 	}
 }
@@ -229,12 +221,16 @@ func (w *stripeWriter) writeStripes(ctx context.Context, source *bodySource) err
 				return err
 			}
 		}
+		if isFirst && data.isLast && w.partNumber == 0 {
+			// An object of one stripe must not wait for a turn of each stream of its owner.
+			ctx = fair.WithOwner(ctx, fair.GetOwner(ctx).ForShortWork())
+		}
 		if isFirst && w.tryPutConfirmed(ctx, data, source) {
 			data.release()
 			return nil
 		}
 		if isFirst {
-			w.openStreams()
+			w.openStreams(fair.GetOwner(ctx))
 		}
 		committing = data.isLast
 		w.startStripe(data)
@@ -282,46 +278,6 @@ func (w *stripeWriter) startStripe(data stripeData) {
 		}
 		senders.Wait()
 	})
-}
-
-// sendUnit writes one shard's part of stripe to its disk.
-func (w *stripeWriter) sendUnit(stripe *stripeWrite, id disk.ExtentID, position, shardIndex int, unit []byte) error {
-	c, stream := w.client, &w.streams[position]
-	if stripe.commit {
-		defer stream.cancel()
-		stream.pending.Wait()
-	} else {
-		defer stream.pending.Done()
-	}
-	header := message.WriteHeader{
-		NewShard:      disk.NewShard{ID: id, Parent: w.parent, PartNumber: w.partNumber},
-		MaxStoredSize: stripe.maxStoredSize,
-		StoredOffset:  extent.ComputeStoredSize(stripe.shardOffset),
-		Commit:        stripe.commit,
-	}
-	parts := make([][]byte, 1, 1+2*extent.DivideRoundingUp(len(unit), extent.BlockSize))
-	parts[0] = header.AppendTo(c.caller.NewRequest(w.set), extent.ComputeStoredSize(len(unit)))
-	parts = extent.AppendStoredParts(parts, id, shardIndex, stripe.shardOffset, unit)
-	class := transport.Bulk
-	if stripe.shardOffset == 0 && stripe.data.size <= maxSmallSize {
-		class = transport.Small
-	}
-	err := c.retryAfterStall(stream.ctx, func() error {
-		ctx, cancel := context.WithTimeout(stream.ctx, message.QuorumTimeout)
-		defer cancel()
-		_, err := c.caller.CallDisk(ctx, w.set, position, class, rpc.WriteShard, parts...)
-		return err
-	})
-	if err == nil {
-		c.progress.At(w.set).recordAcknowledgment(position)
-	}
-	switch health := &c.sets.Get(w.set).Health[position]; {
-	case err == nil && stripe.commit:
-		health.RecordDurableWrite()
-	case err != nil && stream.ctx.Err() == nil:
-		health.RecordFailure()
-	}
-	return err
 }
 
 // waitForStripes collects results until at most limit stripes are in flight.

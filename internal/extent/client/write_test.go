@@ -13,6 +13,7 @@ import (
 
 	"skerry/internal/extent"
 	"skerry/internal/extent/message"
+	"skerry/internal/extent/server"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testextent"
@@ -123,7 +124,7 @@ func TestInvalidBodyFailsAndLeavesNothing(t *testing.T) {
 
 func TestIdleUploadExpiresAndCannotCommitWithMissingStripes(t *testing.T) {
 	const idleTimeout = 5 * time.Second
-	testextent.RunWithIdleTimeout(t, idleTimeout, func(cluster *testextent.Cluster) {
+	testextent.RunWithOptions(t, server.Options{UploadIdleTimeout: idleTimeout}, func(cluster *testextent.Cluster) {
 		c := startClients(cluster, 0)
 		body := newInterruptedReader(testbytes.Generate(0, 2*testextent.StripeSize), testextent.StripeSize+100, func() {
 			time.Sleep(time.Second)

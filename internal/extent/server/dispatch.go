@@ -8,6 +8,7 @@ import (
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/wire"
+	"skerry/internal/cluster/credit"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent/localshard"
@@ -17,10 +18,10 @@ import (
 )
 
 const (
-	// maxQueuedBytes bounds the requests waiting for one disk. Each is charged
-	// its payload, and requestOverheadBytes for its goroutine and reply.
-	maxQueuedBytes       = 256 << 20
-	requestOverheadBytes = 32 << 10
+	// defaultMaxQueuedBytes bounds the writes of uploads that wait for one disk, and separately all other requests, so that
+	// uploads cannot displace reads or healing. Each is charged its payload, and requestOverheadBytes for its goroutine and reply.
+	defaultMaxQueuedBytes = 256 << 20
+	requestOverheadBytes  = 32 << 10
 	// maxBulkReads bounds one disk's read buffers, and keeps downloads from
 	// filling the disk's queue ahead of small requests.
 	maxBulkReads = 8
@@ -29,8 +30,8 @@ const (
 // diskState is the protocol state of one open store. The requests of a hung disk may never
 // release their slots, so the next store of its set starts with a new diskState.
 type diskState struct {
-	store                  *disk.Store
-	queuedBytes, bulkReads *semaphore.Weighted
+	store                              *disk.Store
+	uploadBytes, otherBytes, bulkReads *semaphore.Weighted
 
 	mutex   sync.Mutex
 	uploads map[disk.ExtentID]*shardUpload
@@ -38,10 +39,11 @@ type diskState struct {
 	abortedIDs recentIDs
 }
 
-func newDiskState(store *disk.Store) *diskState {
+func (s *Server) newDiskState(store *disk.Store) *diskState {
 	return &diskState{
 		store:       store,
-		queuedBytes: semaphore.NewWeighted(maxQueuedBytes),
+		uploadBytes: semaphore.NewWeighted(s.maxQueuedBytes),
+		otherBytes:  semaphore.NewWeighted(s.maxQueuedBytes),
 		bulkReads:   semaphore.NewWeighted(maxBulkReads),
 		uploads:     make(map[disk.ExtentID]*shardUpload),
 	}
@@ -60,6 +62,7 @@ type diskRequest struct {
 type diskHandler func(diskRequest) []byte
 
 func (s *Server) registerHandlers() {
+	credit.Serve(s.transport, s.sets, rpc.GrantShardCredit, s.getSupply)
 	for method, serve := range map[rpc.Method]func(diskRequest) ([]byte, error){
 		rpc.WriteShard:      s.serveWrite,
 		rpc.ReadShard:       s.serveRead,
@@ -73,7 +76,7 @@ func (s *Server) registerHandlers() {
 	} {
 		handler := func(request diskRequest) []byte { return message.AppendStatus(serve(request)) }
 		s.transport.Handle(method, func(request *transport.Request) {
-			if err := s.dispatchRequest(request, handler); err != nil {
+			if err := s.dispatchRequest(request, method, handler); err != nil {
 				request.Reply(message.AppendStatus(nil, err))
 			}
 		})
@@ -83,7 +86,7 @@ func (s *Server) registerHandlers() {
 			if method == rpc.PutShard && s.tryServePlaceholder(request) {
 				return
 			}
-			if err := s.dispatchRequest(request, handler); err != nil {
+			if err := s.dispatchRequest(request, method, handler); err != nil {
 				request.Fail(err)
 			}
 		})
@@ -91,7 +94,7 @@ func (s *Server) registerHandlers() {
 }
 
 // dispatchRequest moves request off the transport's read loop, or refuses it.
-func (s *Server) dispatchRequest(request *transport.Request, handler diskHandler) error {
+func (s *Server) dispatchRequest(request *transport.Request, method rpc.Method, handler diskHandler) error {
 	payload := request.Payload.Keep()
 	body := wire.NewDecoder(payload)
 	set, viewDigest, err := quorum.ReadPrefix(body, s.sets)
@@ -102,7 +105,10 @@ func (s *Server) dispatchRequest(request *transport.Request, handler diskHandler
 	if err != nil {
 		return err
 	}
-	queuedBytes, cost := state.queuedBytes, int64(len(payload)+requestOverheadBytes)
+	queuedBytes, cost := state.otherBytes, int64(len(payload)+requestOverheadBytes)
+	if method == rpc.WriteShard || method == rpc.PutShard {
+		queuedBytes = state.uploadBytes
+	}
 	if !queuedBytes.TryAcquire(cost) {
 		return disk.ErrBusy
 	}
@@ -125,7 +131,7 @@ func (s *Server) findDiskState(set int) (*diskState, error) {
 		if store == state.store {
 			return state, nil
 		}
-		if s.states.At(set).CompareAndSwap(state, newDiskState(store)) {
+		if s.states.At(set).CompareAndSwap(state, s.newDiskState(store)) {
 			state.abortAllUploads()
 		}
 	}

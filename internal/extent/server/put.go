@@ -30,6 +30,7 @@ func (s *Server) tryServePlaceholder(request *transport.Request) bool {
 func servePut(request diskRequest) []byte {
 	epochs := request.Set.View.LocalEpochs()
 	shard := disk.WholeShard{NewShard: message.ReadWriteHeader(request.body).NewShard, Data: request.body.Bytes()}
+	shard.Owner = request.Owner
 	err := request.body.Err()
 	if err == nil {
 		err = request.Store.PutExtents(disk.Bulk, shard)

@@ -36,6 +36,8 @@ type Options struct {
 	CacheBytes int64
 	// UploadIdleTimeout replaces message.UploadIdleTimeout unless it is 0.
 	UploadIdleTimeout time.Duration
+	// MaxQueuedBytes replaces defaultMaxQueuedBytes unless it is 0.
+	MaxQueuedBytes int64
 }
 
 // Server answers the requests about the extent shards on this server's disks.
@@ -48,6 +50,7 @@ type Server struct {
 	states        growing.Array[atomic.Pointer[diskState]] // by set; nil where this server has no disk
 
 	uploadIdleTimeout time.Duration
+	maxQueuedBytes    int64
 
 	damagedShards atomic.Uint64
 	openWriters   atomic.Int64
@@ -62,6 +65,7 @@ func New(options Options) *Server {
 	s := &Server{transport: options.Transport, sets: options.Sets, disks: options.Disks, reconstructor: options.Reconstructor}
 	s.cache = readcache.New(options.CacheBytes)
 	s.uploadIdleTimeout = cmp.Or(options.UploadIdleTimeout, message.UploadIdleTimeout)
+	s.maxQueuedBytes = cmp.Or(options.MaxQueuedBytes, defaultMaxQueuedBytes)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	options.Sets.Layout.AddPreparer(s.addDiskStates)
 	s.registerHandlers()
@@ -71,7 +75,7 @@ func New(options Options) *Server {
 func (s *Server) addDiskStates(layout *topology.Topology) {
 	for _, set := range layout.Sets {
 		if _, isMember := set.FindPosition(s.transport.Self()); isMember && s.getDiskState(set.Index) == nil {
-			s.states.At(set.Index).Store(newDiskState(nil))
+			s.states.At(set.Index).Store(s.newDiskState(nil))
 		}
 	}
 }

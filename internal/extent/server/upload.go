@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"skerry/internal/cluster/credit"
 	"skerry/internal/extent/localshard"
 	"skerry/internal/extent/message"
 	"skerry/internal/storage/disk"
@@ -14,41 +15,48 @@ const (
 	maxUploadCount = 16 << 10
 )
 
-// shardUpload is a shard that arrives in several writes. One goroutine owns its file.
+// shardUpload is a shard that arrives in several writes.
 type shardUpload struct {
-	ctx    context.Context // ends when the shard is committed or aborted
-	cancel context.CancelCauseFunc
-	writes chan shardWrite
-}
-
-type shardWrite struct {
-	message.WriteHeader
-	data   []byte
-	result chan error
+	ctx       context.Context // ends when the shard is committed or aborted
+	cancel    context.CancelCauseFunc
+	writer    *localshard.Writer
+	idleTimer *time.Timer
 }
 
 func (s *Server) serveWrite(request diskRequest) ([]byte, error) {
-	write := shardWrite{WriteHeader: message.ReadWriteHeader(request.body), data: request.body.Bytes()}
+	header, stored := message.ReadWriteHeader(request.body), request.body.Bytes()
 	if request.body.Err() != nil {
 		return nil, request.body.Err()
 	}
-	if write.IsWholeShard() {
-		return nil, request.NewWriter(disk.Bulk).ApplyWrite(write.WriteHeader, write.data)
+	header.Owner = request.Owner
+	if header.IsWholeShard() {
+		return nil, request.NewWriter(disk.Bulk).ApplyWrite(header, stored)
 	}
-	upload, err := s.openUpload(request.state, request.Disk, write.ID)
+	upload, err := s.openUpload(request.state, request.Disk, header.ID)
+	if err == nil {
+		err = context.Cause(upload.ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
-	write.result = make(chan error, 1)
-	select {
-	case upload.writes <- write:
-		return nil, <-write.result
-	case <-upload.ctx.Done():
-		return nil, context.Cause(upload.ctx)
+	upload.idleTimer.Reset(s.uploadIdleTimeout)
+	if err = upload.writer.ApplyWrite(header, stored); err != nil || header.Commit {
+		upload.cancel(err)
 	}
+	return nil, err
 }
 
-// openUpload returns the upload of id, or starts one that writes to file. Writes
+// getSupply returns the credits for the shards of uploads on the disk of set.
+func (s *Server) getSupply(set int) (credit.Supply, error) {
+	state, err := s.findDiskState(set)
+	if err != nil {
+		return credit.Supply{}, err
+	}
+	byteCount, idleTime := state.store.GetUploadSupply()
+	return credit.Supply{Bytes: byteCount, IdleTime: idleTime}, nil
+}
+
+// openUpload returns the upload of id, or starts one on target. Writes
 // arrive in any order, so any of them may be the first.
 func (s *Server) openUpload(local *diskState, target localshard.Disk, id disk.ExtentID) (*shardUpload, error) {
 	local.mutex.Lock()
@@ -62,12 +70,12 @@ func (s *Server) openUpload(local *diskState, target localshard.Disk, id disk.Ex
 	if local.abortedIDs.contains(id) {
 		return nil, context.Canceled
 	}
-	upload := &shardUpload{writes: make(chan shardWrite)}
+	upload := &shardUpload{writer: target.NewWriter(disk.Bulk), idleTimer: time.NewTimer(s.uploadIdleTimeout)}
 	upload.ctx, upload.cancel = context.WithCancelCause(s.lifetime)
 	local.uploads[id] = upload
 	s.openWriters.Add(1)
 	s.workers.Go(func() {
-		upload.cancel(upload.applyWrites(target.NewWriter(disk.Bulk), s.uploadIdleTimeout))
+		upload.waitForEnd()
 		s.openWriters.Add(-1)
 		local.mutex.Lock()
 		defer local.mutex.Unlock()
@@ -102,24 +110,13 @@ func (r *recentIDs) add(id disk.ExtentID) { r[id[len(id)-1]] = id }
 
 func (r *recentIDs) contains(id disk.ExtentID) bool { return r[id[len(id)-1]] == id }
 
-// applyWrites runs until the shard is committed, fails, is aborted or expires.
-func (u *shardUpload) applyWrites(file *localshard.Writer, idleTimeout time.Duration) error {
-	defer file.AbortUnlessCommitted()
-	idleTimer := time.NewTimer(idleTimeout)
-	defer idleTimer.Stop()
-	for {
-		select {
-		case write := <-u.writes:
-			err := file.ApplyWrite(write.WriteHeader, write.data)
-			write.result <- err
-			if err != nil || write.Commit {
-				return err
-			}
-			idleTimer.Reset(idleTimeout)
-		case <-idleTimer.C:
-			return context.DeadlineExceeded
-		case <-u.ctx.Done():
-			return u.ctx.Err()
-		}
+// waitForEnd returns once the shard is committed, fails, is aborted or expires.
+func (u *shardUpload) waitForEnd() {
+	select {
+	case <-u.idleTimer.C:
+		u.cancel(context.DeadlineExceeded)
+	case <-u.ctx.Done():
+		u.idleTimer.Stop()
 	}
+	u.writer.AbortUnlessCommitted()
 }

@@ -59,17 +59,18 @@ const (
 
 // Extent shards, in package extent.
 const (
-	WriteShard      Method = 60
-	ReadShard       Method = 61
-	BatchShards     Method = 62
-	VerifyShard     Method = 63
-	RepairShard     Method = 64
-	GetExtentParent Method = 65
-	ListExtents     Method = 66
-	PutShard        Method = 67
-	DecodeShards    Method = 70
-	OfferShards     Method = 71
-	DeliverShards   Method = 72
+	WriteShard       Method = 60
+	ReadShard        Method = 61
+	BatchShards      Method = 62
+	VerifyShard      Method = 63
+	RepairShard      Method = 64
+	GetExtentParent  Method = 65
+	ListExtents      Method = 66
+	PutShard         Method = 67
+	GrantShardCredit Method = 68
+	DecodeShards     Method = 70
+	OfferShards      Method = 71
+	DeliverShards    Method = 72
 )
 
 // Administration, in package api/admin.

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"skerry/internal/base/fair"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/scheduler"
 )
@@ -40,6 +40,8 @@ type Device interface {
 	CloseContainer(file vfs.File)
 	// IsRotating reports whether a flush costs seeks.
 	IsRotating() bool
+	// IsServingClients reports whether a long flush would delay small requests.
+	IsServingClients() bool
 	// ScheduleFlush calls flush when the disk is available to class. maxSize is the number of bytes
 	// for which flush may occupy it. After ErrSyncFailed it must call no further flush.
 	ScheduleFlush(class scheduler.Class, flush func(maxSize int) error) error
@@ -47,6 +49,7 @@ type Device interface {
 
 // Chunk is data for a Reservation.
 type Chunk struct {
+	Owner       fair.Owner
 	Reservation Reservation
 	// Offset is relative to the start of the Reservation.
 	Offset int64
@@ -57,14 +60,14 @@ type Chunk struct {
 
 // request is one call of Writer.Write.
 type request struct {
-	chunks      []Chunk
-	class       scheduler.Class
-	size        int
-	delay       Delay
-	isWritten   bool // the chunks only need a sync
-	arrivalTime time.Time
-	err         error
-	done        chan struct{} // closed once err is final
+	chunks    []Chunk
+	class     scheduler.Class
+	size      int
+	delay     Delay
+	isWritten bool // the chunks only need a sync
+	entry     *fair.Entry[*request]
+	err       error
+	done      chan struct{} // closed once err is final
 }
 
 func (r *request) isDone() bool {
@@ -84,18 +87,27 @@ type Writer struct {
 	// flushing holds a value while a caller flushes on behalf of the others.
 	flushing chan struct{}
 	// wasShared is set if the latest flush served several requests. The holder of flushing owns it.
-	wasShared bool
-	// wasIdle is set if the latest flush could have had MaxIdleFlushSize.
-	wasIdle atomic.Bool
+	wasShared   bool
+	latestFlush atomic.Pointer[Flush]
+	queue       requestQueue
+}
 
-	mutex sync.Mutex
-	queue []*request
+// Flush describes a flush that has ended.
+type Flush struct {
+	EndTime time.Time
+	// IsUnrestricted is set if it could have had MaxIdleFlushSize.
+	IsUnrestricted bool
 }
 
 // NewWriter returns a Writer that has no goroutine and keeps no file open.
 func NewWriter(device Device) *Writer {
-	return &Writer{device: device, flushing: make(chan struct{}, 1)}
+	w := &Writer{device: device, flushing: make(chan struct{}, 1)}
+	w.latestFlush.Store(&Flush{})
+	return w
 }
+
+// GetLatestFlush returns the zero Flush before the first.
+func (w *Writer) GetLatestFlush() Flush { return *w.latestFlush.Load() }
 
 // Write returns when all chunks are durable, which one flush achieves. It cannot be cancelled,
 // because a reservation must not be released while a write to it is pending.
@@ -113,24 +125,26 @@ type Delay struct {
 
 // WriteAfter is Write, but starts no flush before delay has passed or the batch is full. It shares an earlier one.
 func (w *Writer) WriteAfter(delay Delay, class scheduler.Class, chunks ...Chunk) error {
-	own := &request{chunks: chunks, class: class, delay: delay, arrivalTime: time.Now(), done: make(chan struct{})}
+	own := &request{chunks: chunks, class: class, delay: delay, done: make(chan struct{})}
 	for _, chunk := range chunks {
 		if chunk.Offset < 0 || chunk.Offset+int64(len(chunk.Data)) > chunk.Reservation.Size {
 			panic(fmt.Sprintf("offset=%d, size=%d is outside range=%+v", chunk.Offset, len(chunk.Data), chunk.Reservation.Range))
 		}
 		own.size += len(chunk.Data)
 	}
-	// A write encrypts and copies its data during the previous flush, so that the disk never waits for
-	// the CPU. A sync writes all such data, so this is only for a disk on which it delays no client.
-	if w.wasIdle.Load() && (class == scheduler.Heal || w.device.IsRotating()) {
+	// A write encrypts and copies its data during the previous flush, so that the disk never waits for the CPU.
+	// A sync writes all such data, so this is only for a disk on which it delays no client, and for one flush.
+	isIdle := w.GetLatestFlush().IsUnrestricted && (class == scheduler.Heal || w.device.IsRotating()) && !w.device.IsServingClients()
+	if queuedSize := w.queue.addSize(own.size); isIdle && queuedSize <= MaxIdleFlushSize {
 		files := openFiles{device: w.device}
 		defer files.closeAll() // after the sync, so that the kernel keeps any writeback error for it
 		if err := files.writeRequest(own); err != nil {
+			w.queue.addSize(-own.size)
 			return err
 		}
 		own.isWritten = true
 	}
-	queuedSize := w.enqueueRequest(own)
+	queuedSize := w.queue.pushRequest(own)
 	if delay.Duration > 0 && queuedSize < fullBatchSize {
 		select {
 		case <-own.done:
@@ -145,38 +159,28 @@ func (w *Writer) WriteAfter(delay Delay, class scheduler.Class, chunks ...Chunk)
 		case w.flushing <- struct{}{}:
 			// A request that has just been served must not start the flush of a delayed one.
 			if !own.isDone() {
-				w.flushOldestRequests()
+				w.flushNextRequests()
 			}
 			<-w.flushing
 		}
 	}
 }
 
-// enqueueRequest returns the size of all waiting requests.
-func (w *Writer) enqueueRequest(added *request) (queuedSize int) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.queue = append(w.queue, added)
-	for _, queued := range w.queue {
-		queuedSize += queued.size
-	}
-	return queuedSize
-}
-
-func (w *Writer) flushOldestRequests() {
-	oldest, _ := w.inspectQueue()
-	if oldest.class == scheduler.Bulk && oldest.delay.Duration == 0 && w.device.IsRotating() {
-		w.waitForFurtherRequests()
+func (w *Writer) flushNextRequests() {
+	next, _ := w.queue.inspect()
+	if next.class == scheduler.Bulk && next.delay.Duration == 0 && w.device.IsRotating() {
+		w.waitForFurtherRequests(next)
 	}
 	var batch []*request
-	err := w.device.ScheduleFlush(oldest.class, func(maxSize int) error {
+	err := w.device.ScheduleFlush(next.class, func(maxSize int) error {
 		// Taking the batch this late includes the requests that arrived while the disk was busy.
-		batch = w.takeBatch(maxSize)
-		w.wasIdle.Store(maxSize >= MaxIdleFlushSize)
-		return w.writeBatch(batch)
+		batch = w.queue.takeBatch(next, maxSize)
+		err := w.writeBatch(batch)
+		w.latestFlush.Store(&Flush{EndTime: time.Now(), IsUnrestricted: maxSize >= MaxIdleFlushSize})
+		return err
 	})
 	if batch == nil {
-		batch = w.takeBatch(0)
+		batch = w.queue.takeBatch(next, 0)
 	}
 	w.wasShared = len(batch) > 1
 	for _, finished := range batch {
@@ -190,40 +194,16 @@ func (w *Writer) flushOldestRequests() {
 	}
 }
 
-func (w *Writer) waitForFurtherRequests() {
-	oldest, count := w.inspectQueue()
-	if count == 1 && !w.wasShared {
+func (w *Writer) waitForFurtherRequests(first *request) {
+	_, size := w.queue.inspect()
+	if size == first.size && !w.wasShared {
 		return
 	}
-	for previousCount := 0; count > previousCount && time.Since(oldest.arrivalTime) < maxBatchingDelay; {
-		previousCount = count
+	for previousSize := 0; size > previousSize && size < fullBatchSize && time.Since(first.entry.ArrivalTime) < maxBatchingDelay; {
+		previousSize = size
 		time.Sleep(batchingStep)
-		_, count = w.inspectQueue()
+		_, size = w.queue.inspect()
 	}
-}
-
-func (w *Writer) inspectQueue() (oldest *request, count int) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if len(w.queue) == 0 {
-		return nil, 0
-	}
-	return w.queue[0], len(w.queue)
-}
-
-// takeBatch removes the oldest request, and the following ones that fit in maxSize bytes.
-func (w *Writer) takeBatch(maxSize int) []*request {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	count := 1
-	size := w.queue[0].size
-	for count < len(w.queue) && size+w.queue[count].size <= maxSize {
-		size += w.queue[count].size
-		count++
-	}
-	batch := slices.Clone(w.queue[:count])
-	w.queue = slices.Delete(w.queue, 0, count)
-	return batch
 }
 
 type openContainer struct {

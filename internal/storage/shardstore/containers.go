@@ -30,6 +30,8 @@ const (
 	// maxHealFlushSize lets a disk that serves clients receive a rebuild as fast as its sources read. A larger
 	// flush puts the reads that wait behind it into the p99.
 	maxHealFlushSize = 19 << 19 // one batch
+	// servingUploadBytes is about a second of the flushes of a hard disk that serves clients.
+	servingUploadBytes = 32 << 20
 	// minServingUtilization is the share of time in small reads from which a disk is serving clients.
 	minServingUtilization = 0.02
 )
@@ -172,8 +174,16 @@ func (s *Store) writeChunks(priority scheduler.Class, delay container.Delay, chu
 
 // isServingClients reports whether long transfers would delay small requests.
 func (s *Store) isServingClients() bool {
-	hasSmallWrites := s.hasSmallWrites.Swap(false)
-	return s.volume.IsRotating() && (hasSmallWrites || s.device.Scheduler.GetLoad().Utilization[scheduler.Client] >= minServingUtilization)
+	return s.volume.IsRotating() && (s.hasSmallWrites.Load() || s.device.Scheduler.GetLoad().Utilization[scheduler.Client] >= minServingUtilization)
+}
+
+// GetUploadSupply returns how many bytes of uploads should wait for the disk at most, and the time since its latest flush.
+func (s *Store) GetUploadSupply() (byteCount int64, idleTime time.Duration) {
+	latest := s.writer.GetLatestFlush()
+	if s.volume.IsRotating() && !latest.IsUnrestricted {
+		return servingUploadBytes, time.Since(latest.EndTime)
+	}
+	return 2 * container.MaxIdleFlushSize, time.Since(latest.EndTime) // One flush arrives during the other.
 }
 
 // containerDevice implements container.Device.
@@ -198,6 +208,8 @@ func (d containerDevice) CloseContainer(file vfs.File) {
 
 func (d containerDevice) IsRotating() bool { return d.store.volume.IsRotating() }
 
+func (d containerDevice) IsServingClients() bool { return d.store.isServingClients() }
+
 func (d containerDevice) ScheduleFlush(class scheduler.Class, flush func(maxSize int) error) error {
 	s := d.store
 	maxSize := container.MaxIdleFlushSize
@@ -207,6 +219,7 @@ func (d containerDevice) ScheduleFlush(class scheduler.Class, flush func(maxSize
 			maxSize = maxHealFlushSize
 		}
 	}
+	s.hasSmallWrites.Store(false)
 	return s.device.RunQueued(context.Background(), class, func() error {
 		if err := flush(maxSize); err != nil {
 			return s.device.Stop(err)

@@ -49,7 +49,7 @@ type Store struct {
 	reclaimCount atomic.Uint64
 	// reclaimAfter is nil until DeferReclamation is called.
 	reclaimAfter atomic.Pointer[time.Time]
-	// hasSmallWrites is set by an awaited write of a record without extents, and cleared by isServingClients.
+	// hasSmallWrites is set by an awaited write of a record without extents, and cleared by each flush.
 	hasSmallWrites atomic.Bool
 
 	// mutex protects the following fields. It may be acquired within a tablestore.Mutation, but is never held

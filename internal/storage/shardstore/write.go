@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"skerry/internal/base/fair"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/container"
 	"skerry/internal/storage/log"
@@ -23,6 +24,8 @@ type NewShard struct {
 	// PartNumber is 0, or the position of the extent among those whose IDs have the same first
 	// 8 bytes. Shards with consecutive numbers are stored adjacently where possible.
 	PartNumber int
+	// Owner gets an equal share of the disk's flushes.
+	Owner fair.Owner
 
 	// source is set for a copy of a shard, which is dropped if that shard has since been replaced or removed.
 	source *storedExtent
@@ -142,7 +145,7 @@ func (w *ExtentWriter) beginWrite(b []byte, offset int64) (container.Chunk, erro
 	w.stored.Size = max(w.stored.Size, offset+int64(len(b)))
 	reservation := container.Reservation{Range: w.reserved, Preallocation: w.preallocation}
 	w.preallocation = container.Range{}
-	return container.Chunk{Reservation: reservation, Offset: offset, Data: b, IsLast: offset+int64(len(b)) == w.maxSize}, nil
+	return container.Chunk{Owner: w.shard.Owner, Reservation: reservation, Offset: offset, Data: b, IsLast: offset+int64(len(b)) == w.maxSize}, nil
 }
 
 func (w *ExtentWriter) endWrite(err error) {
@@ -251,7 +254,7 @@ func (s *Store) PutExtents(priority scheduler.Class, shards ...WholeShard) error
 		w.stored.Size = w.maxSize
 		if w.reserved.Size > 0 {
 			reservation := container.Reservation{Range: w.reserved, Preallocation: w.preallocation}
-			chunks = append(chunks, container.Chunk{Reservation: reservation, Data: shard.Data, IsLast: true})
+			chunks = append(chunks, container.Chunk{Owner: shard.Owner, Reservation: reservation, Data: shard.Data, IsLast: true})
 		} else {
 			w.loggedData = shard.Data
 		}

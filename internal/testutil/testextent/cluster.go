@@ -57,17 +57,17 @@ type Cluster struct {
 }
 
 // Run runs test in virtual time.
-func Run(t *testing.T, test func(c *Cluster)) { RunWithIdleTimeout(t, 0, test) }
+func Run(t *testing.T, test func(c *Cluster)) { RunWithOptions(t, server.Options{}, test) }
 
-// RunWithIdleTimeout is Run with a server.Options.UploadIdleTimeout.
-func RunWithIdleTimeout(t *testing.T, uploadIdleTimeout time.Duration, test func(c *Cluster)) {
+// RunWithOptions is Run with the limits of options.
+func RunWithOptions(t *testing.T, options server.Options, test func(c *Cluster)) {
 	virtualtime.Test(t, func(t *testing.T) {
 		layout, err := topology.New(DiskCount, 1, DiskCount-DataShards, [16]byte{})
 		require.NoError(t, err)
 		c := &Cluster{T: t, Network: memnet.New(1)}
 		c.Network.SetDefaultLink(memnet.Link{Delay: time.Millisecond})
 		for position := range DiskCount {
-			c.Nodes = append(c.Nodes, c.startNode(layout, position, uploadIdleTimeout))
+			c.Nodes = append(c.Nodes, c.startNode(layout, position, options))
 		}
 		for _, node := range c.Nodes {
 			require.Eventually(t, func() bool { return node.Replicas.Status(0).Voting }, time.Minute, 100*time.Millisecond)
@@ -77,7 +77,7 @@ func RunWithIdleTimeout(t *testing.T, uploadIdleTimeout time.Duration, test func
 	})
 }
 
-func (c *Cluster) startNode(layout *topology.Topology, position int, uploadIdleTimeout time.Duration) *Node {
+func (c *Cluster) startNode(layout *topology.Topology, position int, options server.Options) *Node {
 	logger, self := slog.New(slog.DiscardHandler), layout.Sets[0].Disks[position].Server
 	var addresses []string
 	for index := range DiskCount {
@@ -109,7 +109,7 @@ func (c *Cluster) startNode(layout *topology.Topology, position int, uploadIdleT
 	node.Reconstructor = repair.New(peers, node.Sets, node.Fetcher)
 	node.Server = server.New(server.Options{
 		Transport: peers, Sets: node.Sets, Disks: replicas, Reconstructor: node.Reconstructor,
-		UploadIdleTimeout: uploadIdleTimeout,
+		UploadIdleTimeout: options.UploadIdleTimeout, MaxQueuedBytes: options.MaxQueuedBytes,
 	})
 	peers.Start()
 	locks.Start()
