@@ -26,6 +26,7 @@ import (
 	extentserver "skerry/internal/extent/server"
 	"skerry/internal/format"
 	"skerry/internal/kv"
+	"skerry/internal/kv/catchup"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/diskcopy"
@@ -76,6 +77,9 @@ type NodeOptions struct {
 
 	// AuditOutputs is audit.Options.Outputs.
 	AuditOutputs *audit.Outputs
+
+	// CatchUpLimits is set only by tests.
+	CatchUpLimits catchup.Limits
 
 	// BeforeStart, if set, may register further transport handlers and observers.
 	BeforeStart func(*Node)
@@ -149,7 +153,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	}
 	n.Layout.AddPreparer(n.Transport.SetLayout)
 	n.Upgrade.InformPeers = n.Transport.InformPeers
-	if err := n.createServices(cluster, options.Logger); err != nil {
+	if err := n.createServices(cluster, options.CatchUpLimits, options.Logger); err != nil {
 		n.Transport.Close()
 		return nil, err
 	}
@@ -211,7 +215,7 @@ func (n *Node) getDiskCondition(set int) quorum.DiskCondition {
 	}
 }
 
-func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err error) {
+func (n *Node) createServices(cluster *config.Config, catchUpLimits catchup.Limits, logger *slog.Logger) (err error) {
 	n.Locks = lock.NewManager(n.Transport, n.Layout, logger)
 	n.Locks.ObserveRefresh = n.Metrics.ObserveRefresh
 	n.Sets = quorum.NewSets(n.Transport, n.Layout)
@@ -221,7 +225,7 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 			n.Disks.WaitForStoredEpoch(ctx, epoch, timeout)
 		},
 
-		Transport: n.Transport, Sets: n.Sets, Locks: n.Locks, Pacer: n.Pacer, Logger: logger,
+		Transport: n.Transport, Sets: n.Sets, Locks: n.Locks, Pacer: n.Pacer, Logger: logger, CatchUpLimits: catchUpLimits,
 	})
 	healSettings := heal.Settings{
 		SweepCycle: cluster.Heal.SweepCycle, GarbageGrace: cluster.Heal.GarbageGrace,

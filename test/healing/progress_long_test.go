@@ -6,7 +6,7 @@ import "testing"
 
 func TestProgressOfCatchUpsWithNarrowExtents(t *testing.T) {
 	runServersAtLowestRate(t, 8, func(f *fixture) {
-		f.runCatchUpWithNarrowExtents("first/", 5000, 5, f.requireTrueProgress)
-		f.runCatchUpWithNarrowExtents("second/", 5000, 5, f.requireTrueProgress)
+		f.runCatchUpWithNarrowExtents("first/", 6000, 5, f.requireTrueProgress)
+		f.runCatchUpWithNarrowExtents("second/", 6000, 5, f.requireTrueProgress)
 	})
 }

@@ -134,6 +134,7 @@ func (c *cluster) startHost(h *host) {
 	p.runInProcess(func() {
 		p.Node, err = server.NewNode(server.NodeOptions{
 			Config: c.config, Self: h.index, Logger: c.newLogger(h.index), Listener: p.listener, Dial: c.newDialer(p),
+			CatchUpLimits: c.plan.catchUpLimits,
 			BeforeStart: func(node *server.Node) {
 				if c.plan.moves != nil {
 					c.followLayouts(p, node.Layout)

@@ -7,6 +7,7 @@ import (
 
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
+	"skerry/internal/kv/catchup"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/testutil/memnet"
 )
@@ -29,6 +30,7 @@ type scenario struct {
 	maxFsyncLatency    time.Duration
 	checkpointKeyCount int
 	checkpointInterval time.Duration
+	catchUpLimits      catchup.Limits
 	cacheBytes         int64
 	maxClockSkew       time.Duration
 	preemptionPeriod   uint64
@@ -98,6 +100,9 @@ func newScenario(seed uint64, random generator) *scenario {
 		maxThinkTime:       random.drawDuration(500*time.Millisecond, 2*time.Second),
 		ifMatchProbability: drawElement(random, 0.1, 0.4, 0.8),
 		hasExtents:         random.drawBool(0.35),
+	}
+	if seed%3 == 1 {
+		plan.catchUpLimits = catchup.Limits{MissedWriteCount: 2, ChangePageSize: 8}
 	}
 	if *forcedSchedule != "" {
 		plan.scheduleIndex = slices.IndexFunc(listSchedules(), func(s schedule) bool { return s.name == *forcedSchedule })

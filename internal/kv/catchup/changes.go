@@ -12,16 +12,22 @@ const (
 	// that moves by more than maxPageBytes has skipped compacted segments, which cost nothing.
 	logBytesPerComparison = 2 << 10
 	maxPageBytes          = 4 << 20
+	// maxWriteCredit is about a second of the fastest ingest.
+	maxWriteCredit = 1 << 15
 )
 
 // applyChanges copies the reported revisions that this disk lacks, then advances the cursors.
 func (f *Follower) applyChanges(ctx context.Context, pages map[int]pollReply) error {
-	lackingKeys, changedCount, err := f.findLackingKeys(pages)
+	var changes []revisioned.Change
+	for position := range f.set.DiskCount {
+		changes = append(changes, pages[position].changes...)
+	}
+	lackingKeys, presentCount, err := f.copier.findLackingKeys(changes, f.held)
 	if err != nil {
 		return err
 	}
 	f.sampleLogs(pages, len(lackingKeys))
-	if err := f.copyChangedKeys(ctx, pages, lackingKeys, changedCount-len(lackingKeys)); err != nil {
+	if err := f.copyChangedKeys(ctx, pages, lackingKeys, presentCount); err != nil {
 		return err
 	}
 	for position, page := range pages {
@@ -34,34 +40,6 @@ func (f *Follower) applyChanges(ctx context.Context, pages map[int]pollReply) er
 	return nil
 }
 
-// findLackingKeys returns the keys in log order, and the number of distinct keys in pages.
-func (f *Follower) findLackingKeys(pages map[int]pollReply) (lackingKeys []string, changedCount int, err error) {
-	revisionsByKey := map[string]map[revisioned.Revision]revisioned.Flags{}
-	var changedKeys []string
-	for position := range f.set.DiskCount {
-		for _, change := range pages[position].changes {
-			if revisionsByKey[change.Key] == nil {
-				revisionsByKey[change.Key] = map[revisioned.Revision]revisioned.Flags{}
-				changedKeys = append(changedKeys, change.Key)
-			}
-			revisionsByKey[change.Key][change.Revision] |= change.Flags
-		}
-	}
-	for _, key := range changedKeys {
-		records, err := f.store.Get(key)
-		if err != nil {
-			return nil, 0, err
-		}
-		for revision, flags := range revisionsByKey[key] {
-			if !coversRevision(records, revision, flags&revisioned.Marked) {
-				lackingKeys = append(lackingKeys, key)
-				break
-			}
-		}
-	}
-	return lackingKeys, len(changedKeys), nil
-}
-
 // copyChangedKeys paces only a backlog. The few writes that a disk misses in normal operation must
 // not wait behind the rebuild of another disk of the server.
 func (f *Follower) copyChangedKeys(ctx context.Context, pages map[int]pollReply, keys []string, skippedCount int) error {
@@ -69,7 +47,7 @@ func (f *Follower) copyChangedKeys(ctx context.Context, pages map[int]pollReply,
 	for position, page := range pages {
 		if page.hasMore && !page.isReset {
 			hasBacklog = true
-			scannedBytes := subtractOrZero(page.next.Position, f.cursors[position].Position)
+			scannedBytes := subtractOrZero(page.next.Position, f.cursors[position].Position+page.skippedBytes)
 			skippedCount = max(skippedCount, int(min(scannedBytes, maxPageBytes)/logBytesPerComparison))
 		}
 	}
@@ -77,6 +55,19 @@ func (f *Follower) copyChangedKeys(ctx context.Context, pages map[int]pollReply,
 		return f.copier.repairKeys(ctx, keys, copyMissing)
 	}
 	copier := f.copier.newPacedCopier()
+	copier.isUnpaced = f.spendWriteCredit(len(keys) + skippedCount/ComparisonsPerCopy)
 	copier.startCopies(ctx, keys, skippedCount)
 	return copier.wait()
+}
+
+// spendWriteCredit reports whether the disk has accepted a write for each of copyCount copies since its
+// last paced page. A backlog is thus copied at least as fast as writes arrive, and no ingest can outrun it.
+func (f *Follower) spendWriteCredit(copyCount int) bool {
+	f.writeCredit = min(f.writeCredit+int(f.source.missed.acceptedCount.Swap(0)), maxWriteCredit)
+	if f.writeCredit < copyCount {
+		f.writeCredit = 0
+		return false
+	}
+	f.writeCredit -= copyCount
+	return true
 }

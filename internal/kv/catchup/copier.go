@@ -52,6 +52,10 @@ type Copier struct {
 	// recordedBy holds the incarnation of each peer that has recorded that of this disk.
 	recordedBy [diskset.MaxDiskCount]diskset.Incarnation
 
+	// isUrgent suspends the pacing while the set needs the vote of this disk to serve clients.
+	isUrgent    atomic.Bool
+	lookupCount atomic.Uint64
+
 	slowSources                              slowSources
 	repairedCount, repairedBytes, batchCount atomic.Uint64
 }

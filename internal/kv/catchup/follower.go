@@ -24,6 +24,8 @@ const (
 	pollInterval  = time.Second
 	minRetryDelay = 10 * time.Millisecond
 	maxRetryDelay = pollInterval / 4
+	// For connectionTimeout after a start, a peer that does not answer may merely not be connected yet.
+	connectionTimeout = 3 * time.Second
 )
 
 // catchUpTarget is one sufficient poll after joining. The disk may vote once it
@@ -54,15 +56,17 @@ type Follower struct {
 
 	// The remaining fields belong to the goroutine of Run.
 	catchUpState
-	saved    catchUpState
-	target   *catchUpTarget
-	nextPoll time.Time
+	saved               catchUpState
+	target              *catchUpTarget
+	startTime, nextPoll time.Time
 	// votingPeers are the voting sources of the latest poll.
 	votingPeers diskset.Mask
 	// failedLogPeers are those whose logs a copy in log order has abandoned.
 	failedLogPeers diskset.Mask
 	// nextDeletionKey is where copyDeletions continues.
 	nextDeletionKey string
+	held            *heldChanges
+	writeCredit     int
 	late            latePolls
 	wakeup          worker.Wakeup
 	backlogSamples
@@ -72,13 +76,14 @@ type Follower struct {
 func NewFollower(copier *Copier, source *Source, dropper Dropper, workers *worker.Pool, logger *slog.Logger) *Follower {
 	return &Follower{
 		localDisk: copier.localDisk, copier: copier, source: source, dropper: dropper, queue: copier.queue,
-		workers: workers, logger: logger, wakeup: worker.NewWakeup(),
+		workers: workers, logger: logger, wakeup: worker.NewWakeup(), held: newHeldChanges(),
 		late: latePolls{results: make(chan latePollResult, diskset.MaxDiskCount)},
 	}
 }
 
 // Run returns when ctx ends or the incarnation has to be replaced.
 func (f *Follower) Run(ctx context.Context) error {
+	f.startTime = time.Now()
 	f.initialRecordCount = f.store.Stats().RecordCount
 	found, err := voter.LoadState(f.store, catchUpStateName, f.decode)
 	if err != nil {
@@ -123,6 +128,7 @@ func (f *Follower) runStep(ctx context.Context) error {
 			return err
 		}
 		if !hasMore {
+			f.forgetBacklog()
 			f.scheduleNextPoll()
 		}
 	}
@@ -131,6 +137,13 @@ func (f *Follower) runStep(ctx context.Context) error {
 		return f.advanceComparison(ctx)
 	}
 	return nil
+}
+
+// forgetBacklog frees the memory of a backlog, and keeps earlier writes from paying for the next one.
+func (f *Follower) forgetBacklog() {
+	f.held = newHeldChanges()
+	f.source.missed.acceptedCount.Store(0)
+	f.writeCredit = 0
 }
 
 // scheduleNextPoll makes the disks of one server poll at the same time, so that they share system calls.
@@ -172,6 +185,7 @@ func (f *Follower) pollPeers(ctx context.Context) (hasMore bool, err error) {
 	}
 
 	f.votingPeers = found.voting & f.peers
+	f.copier.isUrgent.Store(f.isVoteNeeded(found))
 	polled := map[int]pollReply{}
 	var tokenCeiling uint64
 	for position := range (found.present & replies.Accepted).Positions() {
@@ -200,6 +214,15 @@ func (f *Follower) pollPeers(ctx context.Context) (hasMore bool, err error) {
 	}
 	err = f.advanceCatchUp(ctx, found, &replies.Epochs, polled)
 	return hasMore || f.voter.IsVoting(), err
+}
+
+// isVoteNeeded reports whether the set lacks a write quorum of voting disks, and this one can soon be part of it.
+func (f *Follower) isVoteNeeded(found sources) bool {
+	notVoting := f.set.AllPositions() &^ found.voting
+	if time.Since(f.startTime) < connectionTimeout {
+		notVoting &= found.present
+	}
+	return !f.isBlank && !f.voter.IsVoting() && notVoting.Count() > f.set.ParityCount
 }
 
 // compareIfIncomplete starts a comparison if a voting disk has lost track of keys that it may lack.
@@ -273,6 +296,7 @@ func (f *Follower) startVoting(ctx context.Context) error {
 		return err
 	}
 	f.target = nil
+	f.copier.isUrgent.Store(false)
 	f.voter.StartVoting()
 	f.logger.Info("disk is voting", "repairedCount", f.copier.repairedCount.Load())
 	return nil

@@ -1,8 +1,10 @@
 package catchup
 
 import (
+	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"skerry/internal/cluster/quorum"
@@ -10,14 +12,11 @@ import (
 	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/storage/disk"
+	"skerry/internal/storage/log"
 )
 
-const (
-	// markTimeout is how long a write waits for its mark before all peers are assumed to lack it.
-	markTimeout = 3 * time.Second
-	// maxMissedWriteCount bounds memory. A peer that is further behind reads the disk's log.
-	maxMissedWriteCount = 1 << 15
-)
+// markTimeout is how long a write waits for its mark before all peers are assumed to lack it.
+const markTimeout = 3 * time.Second
 
 // trackedWrite is one stored revision. It is classified once it is decided which peers may lack it.
 type trackedWrite struct {
@@ -34,31 +33,39 @@ type trackedWrite struct {
 // mark names the disks that acknowledged the write, normally all of them, so
 // following the logs of 15 peers costs almost nothing while no write is missed.
 //
+// It lists the missed writes individually, up to a limit. A peer that has missed more reads the
+// log, but not the spans in which it has acknowledged every write.
+//
 // The filter holds only for a peer that has run without interruption since its
-// acknowledgments. A peer that has restarted reads the unfiltered log.
+// acknowledgments. A peer that has restarted skips only the spans that it has stored.
 type MissedWrites struct {
-	store *disk.Store
-	peers diskset.Mask
+	store  *disk.Store
+	peers  diskset.Mask
+	limits Limits
+	// acceptedCount counts the writes of holders.
+	acceptedCount atomic.Int64
 
-	mutex   sync.Mutex               // also orders the store's positions
-	pending []*trackedWrite          // in log order; the first is unclassified
-	latest  map[string]*trackedWrite // unclassified writes by key
-	missed  []*trackedWrite          // classified and lacked by some peer, in log order
-	// missed is complete for the positions above startPosition, up to classifiedPosition.
-	startPosition, classifiedPosition uint64
-	// lastUntracked is the position of the latest write before missed that each peer may lack.
+	mutex              sync.Mutex               // also orders the store's positions
+	pending            []*trackedWrite          // in log order; the first is unclassified
+	latest             map[string]*trackedWrite // unclassified writes by key
+	missed             []*trackedWrite          // classified and lacked by some peer, in log order
+	classifiedPosition uint64
+	// Above a peer's lastUntracked, missed has every classified write that the peer may lack.
 	lastUntracked [diskset.MaxDiskCount]uint64
-	confirmed     [diskset.MaxDiskCount]uint64 // each peer's latest cursor
-	hasPolled     diskset.Mask
+	// Each peer has every write in its acknowledged spans, and from its lastMissed to classifiedPosition.
+	acknowledged [diskset.MaxDiskCount]spanList
+	lastMissed   [diskset.MaxDiskCount]uint64
+	confirmed    [diskset.MaxDiskCount]uint64 // each peer's latest cursor
+	hasPolled    diskset.Mask
 }
 
 // NewMissedWrites tracks the writes to store, the local disk of set, from the present head of its log.
-func NewMissedWrites(set *quorum.Set, store *disk.Store) *MissedWrites {
-	m := &MissedWrites{store: store, peers: listPeers(set), latest: map[string]*trackedWrite{}}
-	m.startPosition = store.Head().Position
-	m.classifiedPosition = m.startPosition
+func NewMissedWrites(set *quorum.Set, store *disk.Store, limits Limits) *MissedWrites {
+	m := &MissedWrites{store: store, peers: listPeers(set), limits: limits.applyDefaults(), latest: map[string]*trackedWrite{}}
+	m.classifiedPosition = store.Head().Position
 	for position := range m.lastUntracked {
-		m.lastUntracked[position] = m.startPosition
+		m.lastUntracked[position] = m.classifiedPosition
+		m.lastMissed[position] = m.classifiedPosition
 	}
 	return m
 }
@@ -72,6 +79,9 @@ func (m *MissedWrites) PutRecord(key string, record revisioned.Record, shard []b
 	var err error
 	if write.position, err = m.store.Put(key, record, shard, done); err != nil {
 		return err
+	}
+	if done != nil {
+		m.acceptedCount.Add(1)
 	}
 	m.pending = append(m.pending, write)
 	if record.Flags&revisioned.Marked != 0 {
@@ -115,23 +125,62 @@ func (m *MissedWrites) advance(now time.Time) {
 			}
 			m.classifyWrite(write, m.peers)
 		}
-		m.pending[0], m.pending, m.classifiedPosition = nil, m.pending[1:], write.position
 		if write.lacking != 0 {
-			m.missed = append(m.missed, write)
+			m.addMissed(write)
 		}
-		if len(m.missed) > maxMissedWriteCount {
-			m.dropOldestMissed()
-		}
+		m.pending[0], m.pending, m.classifiedPosition = nil, m.pending[1:], write.position
 	}
 }
 
-func (m *MissedWrites) dropOldestMissed() {
-	oldest := m.missed[0]
-	m.missed = m.missed[1:]
-	m.startPosition = oldest.position
-	for peer := range oldest.lacking.Positions() {
-		m.lastUntracked[peer] = oldest.position
+// addMissed adds the write that follows classifiedPosition.
+func (m *MissedWrites) addMissed(write *trackedWrite) {
+	for peer := range write.lacking.Positions() {
+		spans := &m.acknowledged[peer]
+		if m.lastMissed[peer] < m.classifiedPosition {
+			*spans = append(*spans, log.Span{Start: m.lastMissed[peer], End: m.classifiedPosition})
+		}
+		if len(*spans) == 2*maxSpanCount {
+			*spans = spans.clip(m.confirmed[peer], write.position).keepLargest(maxSpanCount)
+		}
+		m.lastMissed[peer] = write.position
 	}
+	if m.missed = append(m.missed, write); len(m.missed) > m.limits.MissedWriteCount {
+		m.evictMissed()
+	}
+}
+
+// evictMissed halves missed. It drops the writes that the peers have read, and then those of the peers
+// that lack the most. A peer that is absent or slow thus displaces no write of the others.
+func (m *MissedWrites) evictMissed() {
+	for peer := range (m.peers & m.hasPolled).Positions() {
+		m.lastUntracked[peer] = max(m.lastUntracked[peer], min(m.confirmed[peer], m.lastMissed[peer]))
+	}
+	for {
+		var counts [diskset.MaxDiskCount]int
+		m.missed = slices.DeleteFunc(m.missed, func(write *trackedWrite) bool {
+			isTracked := false
+			for peer := range write.lacking.Positions() {
+				if write.position > m.lastUntracked[peer] {
+					counts[peer]++
+					isTracked = true
+				}
+			}
+			return !isTracked
+		})
+		if len(m.missed) <= m.limits.MissedWriteCount/2 {
+			return
+		}
+		slowest := slices.Index(counts[:], slices.Max(counts[:]))
+		m.lastUntracked[slowest] = m.lastMissed[slowest]
+	}
+}
+
+// listAcknowledgedSpans returns the spans in which peer lacks no write. The last may be empty.
+func (m *MissedWrites) listAcknowledgedSpans(peer int) spanList {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.advance(time.Now())
+	return append(slices.Clone(m.acknowledged[peer]), log.Span{Start: m.lastMissed[peer], End: m.classifiedPosition})
 }
 
 // findMissedAfter returns the part of missed above position.
@@ -147,7 +196,7 @@ func (m *MissedWrites) readMissed(peer int, after uint64, limit int) (changes []
 	defer m.mutex.Unlock()
 	m.advance(time.Now())
 	m.confirmed[peer], m.hasPolled = after, m.hasPolled|diskset.MaskOf(peer)
-	if after < m.startPosition {
+	if after < m.lastUntracked[peer] {
 		return nil, 0, false
 	}
 	for _, write := range m.findMissedAfter(after) {
@@ -161,8 +210,9 @@ func (m *MissedWrites) readMissed(peer int, after uint64, limit int) (changes []
 	return changes, max(after, m.classifiedPosition), true
 }
 
-func (m *MissedWrites) getStartPosition() uint64 {
+// listResetPositions returns the positions, in ascending order, from which peer can follow without reading the log.
+func (m *MissedWrites) listResetPositions(peer int) []uint64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.startPosition
+	return []uint64{m.lastUntracked[peer], m.classifiedPosition}
 }

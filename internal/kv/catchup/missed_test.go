@@ -18,9 +18,9 @@ import (
 func TestPeerIsToldOnlyOfWritesThatItMayLack(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		set := &quorum.Set{Servers: []int{0, 1, 2, 3}}
-		missed := NewMissedWrites(set, teststore.Open(t, vfs.NewMem(), format.Newest))
+		missed := NewMissedWrites(set, teststore.Open(t, vfs.NewMem(), format.Newest), Limits{})
 		listMissedKeys := func(peer int) (keys []string) {
-			changes, _, ok := missed.readMissed(peer, missed.getStartPosition(), changePageSize)
+			changes, _, ok := missed.readMissed(peer, missed.listResetPositions(peer)[0], missed.limits.ChangePageSize)
 			require.True(t, ok)
 			for _, change := range changes {
 				keys = append(keys, change.Key)

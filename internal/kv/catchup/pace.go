@@ -20,15 +20,23 @@ type Pacer interface {
 	AdmitRecords(ctx context.Context, set, maxCount int) int
 }
 
+func (c *Copier) admitRecords(ctx context.Context, maxCount int) int {
+	if c.isUrgent.Load() {
+		return maxCount
+	}
+	return c.pacer.AdmitRecords(ctx, c.set.Index, maxCount)
+}
+
 // AdmitScan waits until a page of keys may be scanned, and returns its size.
 func (c *Copier) AdmitScan(ctx context.Context) (keyCount int) {
-	return ComparisonsPerCopy * c.pacer.AdmitRecords(ctx, c.set.Index, message.MaxScanKeyCount/ComparisonsPerCopy)
+	return ComparisonsPerCopy * c.admitRecords(ctx, message.MaxScanKeyCount/ComparisonsPerCopy)
 }
 
 // pacedCopier copies a backlog at the rate that the pacer admits, in overlapping batches.
 type pacedCopier struct {
-	copier *Copier
-	copies errgroup.Group
+	copier    *Copier
+	copies    errgroup.Group
+	isUnpaced bool
 }
 
 func (c *Copier) newPacedCopier() *pacedCopier {
@@ -42,13 +50,20 @@ func (c *Copier) newPacedCopier() *pacedCopier {
 func (p *pacedCopier) startCopies(ctx context.Context, keys []string, skippedCount int) {
 	c := p.copier
 	if skippedCount >= ComparisonsPerCopy {
-		c.pacer.AdmitRecords(ctx, c.set.Index, skippedCount/ComparisonsPerCopy)
+		p.admitRecords(ctx, skippedCount/ComparisonsPerCopy)
 	}
 	for len(keys) > 0 {
-		batch := keys[:c.pacer.AdmitRecords(ctx, c.set.Index, len(keys))]
+		batch := keys[:p.admitRecords(ctx, min(len(keys), comparePageSize))]
 		keys = keys[len(batch):]
 		p.copies.Go(func() error { return c.repairKeys(ctx, batch, copyMissing) })
 	}
+}
+
+func (p *pacedCopier) admitRecords(ctx context.Context, maxCount int) int {
+	if p.isUnpaced {
+		return maxCount
+	}
+	return p.copier.admitRecords(ctx, maxCount)
 }
 
 func (p *pacedCopier) wait() error { return p.copies.Wait() }

@@ -10,35 +10,39 @@ import (
 	"skerry/internal/storage/disk"
 )
 
-// changePageSize bounds the changes in one poll reply.
-const changePageSize = 1024
+// cursor is the position of a disk in a peer's change log.
+type cursor struct {
+	disk.Cursor
+	// acknowledged is the peer's encoding of a spanList. A disk with a backlog thus never reads the writes that it has accepted since.
+	acknowledged string
+}
 
 // pollReply is a decoded catchuppb.PollReply.
 type pollReply struct {
 	tokenCeiling uint64
 	headPosition uint64
-	next         disk.Cursor
+	next         cursor
 	isReset      bool
 	hasMore      bool
 	changes      []revisioned.Change
 	report       *catchuppb.DiskReport
 
-	remainingChangeCount uint64
+	remainingChangeCount, skippedBytes uint64
 }
 
-func encodeCursor(cursor disk.Cursor) *catchuppb.Cursor {
-	return &catchuppb.Cursor{Run: cursor.Run, Position: cursor.Position}
+func encodeCursor(c cursor) *catchuppb.Cursor {
+	return &catchuppb.Cursor{Run: c.Run, Position: c.Position, AcknowledgedSpans: []byte(c.acknowledged)}
 }
 
-func decodeCursor(cursor *catchuppb.Cursor) disk.Cursor {
-	return disk.Cursor{Run: cursor.GetRun(), Position: cursor.GetPosition()}
+func decodeCursor(c *catchuppb.Cursor) cursor {
+	return cursor{Cursor: disk.Cursor{Run: c.GetRun(), Position: c.GetPosition()}, acknowledged: string(c.GetAcknowledgedSpans())}
 }
 
 func (r *pollReply) append(b []byte) []byte {
 	return wire.AppendMessage(b, &catchuppb.PollReply{
 		TokenCeiling: r.tokenCeiling, HeadPosition: r.headPosition, Next: encodeCursor(r.next),
 		IsReset: r.isReset, HasMore: r.hasMore, Changes: message.AppendChanges(nil, r.changes), Report: r.report,
-		RemainingChangeCount: r.remainingChangeCount,
+		RemainingChangeCount: r.remainingChangeCount, SkippedBytes: r.skippedBytes,
 	})
 }
 
@@ -53,7 +57,7 @@ func decodePollReply(body []byte) (pollReply, error) {
 	reply := pollReply{
 		tokenCeiling: encoded.TokenCeiling, headPosition: encoded.HeadPosition, next: decodeCursor(encoded.Next),
 		isReset: encoded.IsReset, hasMore: encoded.HasMore, changes: message.ReadChanges(d), report: encoded.Report,
-		remainingChangeCount: encoded.RemainingChangeCount,
+		remainingChangeCount: encoded.RemainingChangeCount, skippedBytes: encoded.SkippedBytes,
 	}
 	return reply, d.Err()
 }

@@ -20,7 +20,7 @@ func FuzzPollReply(f *testing.F) {
 		actual.report = expected.report
 		require.Equal(t, expected, actual)
 	}
-	example := pollReply{tokenCeiling: 8, next: disk.Cursor{Run: 1, Position: 2}, hasMore: true, changes: []revisioned.Change{{Key: "key"}}}
+	example := pollReply{tokenCeiling: 8, next: cursor{Cursor: disk.Cursor{Run: 1, Position: 2}, acknowledged: "spans"}, hasMore: true, changes: []revisioned.Change{{Key: "key"}}}
 	requireRoundTrip(f, example)
 	f.Add(encode(example))
 	f.Fuzz(func(t *testing.T, input []byte) {

@@ -20,7 +20,9 @@ type Progress struct {
 	RepairedCount, RepairedBytes uint64
 	// ComparedCount counts the keys of comparisons, but not of sweeps.
 	ComparedCount uint64
-	Backlog       Backlog
+	// LookupCount counts the keys that the disk looked up to find out whether it lacks them.
+	LookupCount uint64
+	Backlog     Backlog
 }
 
 // counters is the part of a Follower that other goroutines read.
@@ -38,7 +40,7 @@ func (f *Follower) GetProgress() Progress {
 	return Progress{
 		StartedBlank: f.counters.startedBlank.Load(), Comparing: f.counters.isComparing.Load(), IsCaughtUp: f.isCaughtUp(),
 		RepairedCount: f.copier.repairedCount.Load(), RepairedBytes: f.copier.repairedBytes.Load(),
-		ComparedCount: f.counters.comparedCount.Load(), Backlog: f.getBacklog(),
+		ComparedCount: f.counters.comparedCount.Load(), LookupCount: f.copier.lookupCount.Load(), Backlog: f.getBacklog(),
 	}
 }
 

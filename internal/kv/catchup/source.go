@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -55,47 +54,13 @@ func (s *Source) handlePoll(c voter.Call, body []byte) error {
 			return nil, err
 		}
 		state := []byte{byte(s.voter.GetSourceState())}
-		reply, err := s.readLog(c.Request.Context(), c.Sender, request)
+		tokenCeiling := s.voter.GetTokenCeiling()
+		reply, err := s.missed.readChangePage(c.Request.Context(), c.Sender, request)
+		reply.tokenCeiling = tokenCeiling
 		reply.report = s.buildReport()
 		return reply.append(state), err
 	})
 	return nil
-}
-
-func (s *Source) readLog(ctx context.Context, peer int, request *catchuppb.PollRequest) (reply pollReply, err error) {
-	head := s.store.Head()
-	reply = pollReply{tokenCeiling: s.voter.GetTokenCeiling(), headPosition: head.Position, next: head}
-	if request.Mode == catchuppb.PollRequest_NO_CHANGES {
-		return reply, nil
-	}
-	if after, isUsable := s.store.Resolve(decodeCursor(request.Cursor)); isUsable {
-		if request.Mode == catchuppb.PollRequest_MISSED_CHANGES {
-			var isFiltered bool
-			reply.changes, reply.next.Position, isFiltered = s.missed.readMissed(peer, after, changePageSize)
-			if isFiltered {
-				reply.hasMore = len(reply.changes) == changePageSize
-				return reply, nil
-			}
-		}
-		if request.AvoidsDisk {
-			reply.next.Position = after
-			return reply, nil
-		}
-		reply.changes, reply.next.Position, err = s.store.ReadChanges(ctx, after, changePageSize)
-		if !errors.Is(err, disk.ErrTrimmed) {
-			reply.hasMore = reply.next.Position < head.Position
-			reply.remainingChangeCount = s.store.EstimateChangeCount(reply.next.Position)
-			return reply, err
-		}
-	}
-	reply.isReset = true
-	reply.hasMore = true
-	// The new cursor precedes every write of this incarnation that is still uncommitted.
-	reply.next.Position = s.missed.getStartPosition()
-	if _, isUsable := s.store.Resolve(reply.next); !isUsable {
-		reply.next = head // damage has trimmed the change log since then
-	}
-	return reply, nil
 }
 
 func (s *Source) handleScanLog(c voter.Call, body []byte) error {

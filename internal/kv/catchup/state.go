@@ -12,27 +12,38 @@ const catchUpStateName = "replica/progress"
 // catchUpState says how far this disk has copied from its peers. It is stored in the
 // disk's log behind the copies, so it rolls back together with them.
 type catchUpState struct {
-	cursors [diskset.MaxDiskCount]disk.Cursor
+	cursors [diskset.MaxDiskCount]cursor
 	// gaps are the peers whose cursor has skipped changes.
 	gaps       diskset.Mask
 	isBlank    bool
 	comparison comparison
 }
 
+// encode ends with the spans, which a release without them ignores.
 func (s *catchUpState) encode() (b []byte) {
-	for _, cursor := range s.cursors {
-		b = appendCursor(b, cursor)
+	for _, c := range s.cursors {
+		b = appendCursor(b, c.Cursor)
 	}
-	return s.comparison.append(wire.AppendBool(s.gaps.Append(b), s.isBlank))
+	b = s.comparison.append(wire.AppendBool(s.gaps.Append(b), s.isBlank))
+	for position, c := range s.cursors {
+		if c.acknowledged != "" {
+			b = wire.AppendString(wire.AppendInt(b, position), c.acknowledged)
+		}
+	}
+	return b
 }
 
 func (s *catchUpState) decode(d *wire.Decoder) {
 	for position := range s.cursors {
-		s.cursors[position] = readCursor(d)
+		s.cursors[position].Cursor = readCursor(d)
 	}
 	s.gaps = diskset.ReadMask(d)
 	s.isBlank = d.Bool()
 	s.comparison = readComparison(d)
+	for d.Len() > 0 {
+		position := d.Int(diskset.MaxDiskCount - 1)
+		s.cursors[position].acknowledged = d.Text()
+	}
 }
 
 // saveCatchUpState stores the repair queue first: it holds the unrepaired keys before the cursors.

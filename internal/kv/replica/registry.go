@@ -36,6 +36,8 @@ type Options struct {
 	Pacer     catchup.Pacer
 	Logger    *slog.Logger
 
+	CatchUpLimits catchup.Limits
+
 	// voter.Options describes these functions.
 	GetStoredEpoch     func() uint64
 	WaitForStoredEpoch func(ctx context.Context, epoch uint64, timeout time.Duration)

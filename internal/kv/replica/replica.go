@@ -20,7 +20,7 @@ type replica struct {
 }
 
 func (g *Registry) openReplica(set *quorum.Set, store *disk.Store, queue *repairqueue.Queue) (*replica, error) {
-	missed := catchup.NewMissedWrites(set, store)
+	missed := catchup.NewMissedWrites(set, store, g.options.CatchUpLimits)
 	v, err := voter.Open(voter.Options{
 		Set: set, Store: store, Queue: queue, Writes: missed,
 		Layout: g.sets.Layout, Locks: g.options.Locks, Codec: g.codec, Workers: &g.workers,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -80,13 +81,14 @@ func (s *Store) Resolve(cursor Cursor) (position uint64, ok bool) {
 type changePage struct {
 	changes []revisioned.Change
 	next    uint64
+	end     uint64
 	limit   int
 	// scannedSize is the number of log bytes that were read for the page.
 	scannedSize int
 }
 
 func (p *changePage) hasCapacity() bool {
-	return len(p.changes) < p.limit && p.scannedSize < maxLogScanSize
+	return len(p.changes) < p.limit && p.next < p.end && p.scannedSize < maxLogScanSize
 }
 
 func (p *changePage) add(change loggedChange) (hasCapacity bool) {
@@ -99,7 +101,13 @@ func (p *changePage) add(change loggedChange) (hasCapacity bool) {
 // It may omit revisions that the Store no longer holds. At the end, next is Head().Position.
 // It reads a bounded number of bytes, so a page before the end may be short or empty.
 func (s *Store) ReadChanges(ctx context.Context, after uint64, limit int) (changes []revisioned.Change, next uint64, err error) {
-	page := changePage{next: after, limit: limit}
+	return s.ReadChangesIn(ctx, log.Span{Start: after, End: math.MaxUint64}, limit)
+}
+
+// ReadChangesIn is ReadChanges, but stops once it has reached the end of bounds.
+func (s *Store) ReadChangesIn(ctx context.Context, bounds log.Span, limit int) (changes []revisioned.Change, next uint64, err error) {
+	after := bounds.Start
+	page := changePage{next: after, end: bounds.End, limit: limit}
 	for isAtHead := false; !isAtHead && page.hasCapacity(); {
 		if isAtHead, err = s.extendPage(ctx, &page); err != nil {
 			return nil, after, fmt.Errorf("read changes after position=%d: %w", after, err)
@@ -122,7 +130,9 @@ func (s *Store) extendPage(ctx context.Context, page *changePage) (isAtHead bool
 		recent = recent[:min(len(recent), page.limit-len(page.changes))]
 		page.changes = slices.Grow(page.changes, len(recent))
 		for _, change := range recent {
-			page.add(change)
+			if !page.add(change) {
+				break
+			}
 		}
 		return page.next == s.changes.End, s.device.GetError()
 	}

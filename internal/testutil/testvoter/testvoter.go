@@ -38,7 +38,7 @@ func Run(t *testing.T, test func(*testing.T, voter.Options)) {
 		workers := &worker.Pool{}
 		t.Cleanup(workers.Close)
 		test(t, voter.Options{
-			Set: set, Store: store, Queue: queue, Writes: catchup.NewMissedWrites(set, store),
+			Set: set, Store: store, Queue: queue, Writes: catchup.NewMissedWrites(set, store, catchup.Limits{}),
 			Layout: layout, Locks: lock.NewManager(mesh.Servers[0], layout, slog.New(slog.DiscardHandler)),
 			Codec: erasure.NewCodec(serverCount), Workers: workers,
 			GetStoredEpoch:     func() uint64 { return layout.Current().Epoch },

@@ -73,11 +73,13 @@ func (PollRequest_Mode) EnumDescriptor() ([]byte, []int) {
 
 // Cursor is a position in a disk's change log, within the run that reported it.
 type Cursor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
-	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Run      uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Position uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// Later spans of that run whose writes the reader has acknowledged. The reader stores and returns them unchanged.
+	AcknowledgedSpans []byte `protobuf:"bytes,3,opt,name=acknowledged_spans,json=acknowledgedSpans,proto3" json:"acknowledged_spans,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Cursor) Reset() {
@@ -122,6 +124,13 @@ func (x *Cursor) GetPosition() uint64 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *Cursor) GetAcknowledgedSpans() []byte {
+	if x != nil {
+		return x.AcknowledgedSpans
+	}
+	return nil
 }
 
 // PollRequest records the sender's incarnation on a peer and reads the peer's change log.
@@ -217,8 +226,10 @@ type PollReply struct {
 	Report  *DiskReport `protobuf:"bytes,7,opt,name=report,proto3" json:"report,omitempty"`
 	// An estimate of the changes after next, or 0 if that is unknown or the changes are filtered.
 	RemainingChangeCount uint64 `protobuf:"varint,8,opt,name=remaining_change_count,json=remainingChangeCount,proto3" json:"remaining_change_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The bytes of the log between the cursor and next that the sender did not have to read.
+	SkippedBytes  uint64 `protobuf:"varint,9,opt,name=skipped_bytes,json=skippedBytes,proto3" json:"skipped_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PollReply) Reset() {
@@ -303,6 +314,13 @@ func (x *PollReply) GetReport() *DiskReport {
 func (x *PollReply) GetRemainingChangeCount() uint64 {
 	if x != nil {
 		return x.RemainingChangeCount
+	}
+	return 0
+}
+
+func (x *PollReply) GetSkippedBytes() uint64 {
+	if x != nil {
+		return x.SkippedBytes
 	}
 	return 0
 }
@@ -494,10 +512,11 @@ var File_kv_catchup_catchuppb_catchup_proto protoreflect.FileDescriptor
 
 const file_kv_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"\n" +
-	"\"kv/catchup/catchuppb/catchup.proto\x12\x0eskerry.catchup\"6\n" +
+	"\"kv/catchup/catchuppb/catchup.proto\x12\x0eskerry.catchup\"e\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x8c\x02\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12-\n" +
+	"\x12acknowledged_spans\x18\x03 \x01(\fR\x11acknowledgedSpans\"\x8c\x02\n" +
 	"\vPollRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x124\n" +
 	"\x04mode\x18\x02 \x01(\x0e2 .skerry.catchup.PollRequest.ModeR\x04mode\x12.\n" +
@@ -510,7 +529,7 @@ const file_kv_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"\n" +
 	"NO_CHANGES\x10\x00\x12\x12\n" +
 	"\x0eMISSED_CHANGES\x10\x01\x12\x0f\n" +
-	"\vALL_CHANGES\x10\x02\"\xbb\x02\n" +
+	"\vALL_CHANGES\x10\x02\"\xe0\x02\n" +
 	"\tPollReply\x12#\n" +
 	"\rtoken_ceiling\x18\x01 \x01(\x04R\ftokenCeiling\x12#\n" +
 	"\rhead_position\x18\x02 \x01(\x04R\fheadPosition\x12*\n" +
@@ -519,7 +538,8 @@ const file_kv_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12\x18\n" +
 	"\achanges\x18\x06 \x01(\fR\achanges\x122\n" +
 	"\x06report\x18\a \x01(\v2\x1a.skerry.catchup.DiskReportR\x06report\x124\n" +
-	"\x16remaining_change_count\x18\b \x01(\x04R\x14remainingChangeCount\"\xbf\x01\n" +
+	"\x16remaining_change_count\x18\b \x01(\x04R\x14remainingChangeCount\x12#\n" +
+	"\rskipped_bytes\x18\t \x01(\x04R\fskippedBytes\"\xbf\x01\n" +
 	"\n" +
 	"DiskReport\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12!\n" +

@@ -48,6 +48,18 @@ var mutations = []mutation{
 		original: "mustVote &&", replacement: "false &&", test: "kv:TestDiskThatHasNotCaughtUpValidatesNoStaleRead",
 	},
 	{
+		name: "spans-without-missed-writes", directory: "kv/catchup", function: "addMissed",
+		original: "End: m.classifiedPosition", replacement: "End: write.position", test: "kv/catchup:TestCursorReportsEveryMissedWrite",
+	},
+	{
+		name: "spans-end-with-their-run", directory: "kv/catchup", function: "readChangePage",
+		original: "clip(after, runEnd)", replacement: "clip(after, math.MaxUint64)", test: "kv/catchup:TestSpansEndWithTheirRun",
+	},
+	{
+		name: "restarted-disks-skip-only-stored-spans", directory: "kv/catchup", function: "readChangePage",
+		original: "request.Mode == catchuppb.PollRequest_MISSED_CHANGES", replacement: "true", test: "kv/catchup:TestRestartedPeerSkipsOnlyStoredSpans",
+	},
+	{
 		name: "inline-checksum", directory: "storage/log", function: "IsShardValid",
 		replacement: "return true", violations: "content",
 	},

@@ -1,0 +1,18 @@
+package catchup
+
+import "cmp"
+
+// Limits bounds the memory and the messages of catch-up. A zero field selects the default. Tests
+// lower them, so that a few writes reach the code for a large backlog.
+type Limits struct {
+	// MissedWriteCount bounds the writes that a MissedWrites lists individually.
+	MissedWriteCount int
+	// ChangePageSize bounds the changes in one poll reply.
+	ChangePageSize int
+}
+
+func (l Limits) applyDefaults() Limits {
+	l.MissedWriteCount = cmp.Or(l.MissedWriteCount, 1<<15)
+	l.ChangePageSize = cmp.Or(l.ChangePageSize, 1024)
+	return l
+}

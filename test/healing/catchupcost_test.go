@@ -1,0 +1,127 @@
+package healing
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/base/worker"
+	"skerry/internal/kv/catchup"
+	"skerry/internal/kv/record"
+	"skerry/internal/maintenance/pace"
+	"skerry/internal/server"
+	"skerry/internal/testutil/memnet"
+	"skerry/internal/testutil/testnode"
+)
+
+// These tests count the lookups and the traffic of catch-up, with limits that a few hundred writes exceed.
+
+const catchUpServerCount = 8
+
+func runWithLowCatchUpLimits(t *testing.T, test func(*fixture)) {
+	configure := func(options *server.NodeOptions) {
+		options.CatchUpLimits = catchup.Limits{MissedWriteCount: 64, ChangePageSize: 32}
+		options.Store.SegmentSize = 1 << 20
+	}
+	runSimulation(t, testnode.Options{ServerCount: catchUpServerCount, Configure: configure}, func(f *fixture) {
+		f.cluster.Network.SetDefaultLink(memnet.Link{Delay: time.Millisecond})
+		time.Sleep(5 * time.Second)
+		test(f)
+	})
+}
+
+func formatRecordKey(prefix string, index int) record.Key {
+	return record.Key{Name: fmt.Sprintf("Key/%s/%06d", prefix, index)}
+}
+
+func (f *fixture) writeRecords(prefix string, count int) {
+	worker.RunConcurrently(make([]struct{}, count), 256, func(index int, _ struct{}) {
+		_, err := f.cluster.Nodes[0].Records.Write(f.Context(), formatRecordKey(prefix, index), record.Write{Data: []byte(prefix)})
+		assert.NoError(f, err)
+	})
+}
+
+func (f *fixture) requireStoredRecords(server int, prefix string, count int) {
+	for index := range count {
+		key := formatRecordKey(prefix, index).Name
+		records, err := f.getStore(server).Get(key)
+		require.NoError(f, err)
+		require.Len(f, records, 1, "key=%q", key)
+	}
+}
+
+func (f *fixture) getCatchUpProgress(server int) catchup.Progress {
+	return f.cluster.Nodes[server].Replicas.Status(0).Progress
+}
+
+func (f *fixture) setDutyCycle(server int, dutyCycle float64) {
+	require.NoError(f, f.cluster.Nodes[server].Pacer.SetLimits(pace.Limits{MinDutyCycle: dutyCycle, MaxDutyCycle: dutyCycle}))
+}
+
+// missWrites cuts off damagedServer while count records are written. It keeps its vote.
+func (f *fixture) missWrites(prefix string, count int) {
+	setBlackhole := func(isCut bool) {
+		for peer := range catchUpServerCount {
+			if peer != damagedServer {
+				f.cluster.Network.SetBlackhole(f.cluster.Address(peer), f.cluster.Address(damagedServer), isCut)
+			}
+		}
+	}
+	setBlackhole(true)
+	time.Sleep(20 * time.Second) // The connections close, so that they deliver no write later.
+	f.writeRecords(prefix, count)
+	setBlackhole(false)
+	f.waitUntil(time.Minute, "the catch-up starts", func() bool { return f.getCatchUpProgress(damagedServer).RepairedCount > 0 })
+}
+
+func TestRestartAfterIngestCostsOnlyTheMissedWrites(t *testing.T) {
+	const missedCount, acceptedCount = 4500, 3000
+	runWithLowCatchUpLimits(t, func(f *fixture) {
+		f.cluster.Stop(catchUpServerCount - 1)
+		f.setDutyCycle(damagedServer, 0.01)
+		f.missWrites("missed", missedCount)
+		f.writeRecords("accepted", acceptedCount)
+		time.Sleep(2 * time.Second)
+		remainingCount := missedCount - int(f.getCatchUpProgress(damagedServer).RepairedCount)
+		require.Positive(f, remainingCount, "the restart must interrupt the catch-up")
+
+		for server := range catchUpServerCount - 1 {
+			f.cluster.Stop(server)
+		}
+		for server := range catchUpServerCount - 1 {
+			f.cluster.Restart(server)
+		}
+		f.waitForVotingDisks(catchUpServerCount - 1)
+		f.requireStoredRecords(damagedServer, "missed", missedCount)
+		for server := range catchUpServerCount - 1 {
+			progress := f.getCatchUpProgress(server)
+			f.Logf("server=%d remainingCount=%d progress=%+v", server, remainingCount, progress)
+			// A missed write is looked up before and after its copy, and by the peers in the log of damagedServer.
+			maxLookupCount := remainingCount + acceptedCount/4
+			if server == damagedServer {
+				maxLookupCount += remainingCount
+			}
+			assert.LessOrEqual(f, int(progress.LookupCount), maxLookupCount, "server=%d", server)
+			assert.Zero(f, progress.ComparedCount, "server=%d", server)
+		}
+	})
+}
+
+func TestDiskFollowsItsPeersAtTheRateOfTheWrites(t *testing.T) {
+	const missedCount = 2000
+	runWithLowCatchUpLimits(t, func(f *fixture) {
+		f.setDutyCycle(damagedServer, 0.01)
+		f.missWrites("missed", missedCount)
+		// The pacer alone would need more than 6 s.
+		deadline := time.Now().Add(3 * time.Second)
+		for round := 0; f.getCatchUpProgress(damagedServer).RepairedCount < missedCount; round++ {
+			require.True(f, time.Now().Before(deadline), "progress=%+v", f.getCatchUpProgress(damagedServer))
+			f.writeRecords(fmt.Sprint("accepted", round), 16)
+		}
+		f.requireStoredRecords(damagedServer, "missed", missedCount)
+		assert.LessOrEqual(f, int(f.getCatchUpProgress(damagedServer).LookupCount), 2*missedCount+100)
+	})
+}
