@@ -41,6 +41,17 @@ func TestProxyPassesTheLargestHeaders(t *testing.T) {
 	require.Equal(t, disposition, *head.ContentDisposition)
 }
 
+func TestProxyHasAnotherHostNameThanItsServers(t *testing.T) {
+	c := cluster.New(t, cluster.Options{HTTPS: true})
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodHead, c.StartHAProxy(withoutStallDetection...)+"/-/health/ready", nil)
+	require.NoError(t, err)
+	request.Host = "s3.example.org"
+	response, err := c.HTTPClient.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
+}
+
 func TestProxyServesAnObjectWithALongMetadataName(t *testing.T) {
 	c := cluster.New(t, cluster.Options{})
 	s := newSession(t, c, "names")

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -15,11 +16,18 @@ import (
 	"skerry/internal/testutil/prerequisite"
 )
 
-var tlsOptions = regexp.MustCompile(` ssl| (crt|alpn|verify|ca-file|verifyhost) \S+`)
+var tlsOptions = regexp.MustCompile(` ssl| (crt|alpn|verify|ca-file|verifyhost|sni) \S+`)
 
 // StartHAProxy runs packaging/haproxy.cfg in front of the cluster, and returns its URL. Without Options.HTTPS it omits TLS.
 // Otherwise it changes only the addresses and the paths of the certificates, and the pairs of old and new text in replacements.
 func (c *Cluster) StartHAProxy(replacements ...string) (endpoint string) {
+	c.t.Helper()
+	endpoint, _ = c.StartReloadableHAProxy(replacements...)
+	return endpoint
+}
+
+// StartReloadableHAProxy is like StartHAProxy. reload starts a second process, which asks the first to stop gracefully.
+func (c *Cluster) StartReloadableHAProxy(replacements ...string) (endpoint string, reload func()) {
 	c.t.Helper()
 	binary, err := exec.LookPath("haproxy")
 	prerequisite.RequireClient(c.t, "haproxy", err)
@@ -34,10 +42,11 @@ func (c *Cluster) StartHAProxy(replacements ...string) (endpoint string) {
 		require.NoError(c.t, os.Symlink("key.pem", c.CertificateFile+".key"))
 	}
 
-	common, serverLine, found := strings.Cut(template, "# One line per server:")
-	require.True(c.t, found)
+	serverLineOffset := strings.Index(template, "  server node01 ")
+	require.Positive(c.t, serverLineOffset)
+	common, serverLine := template[:serverLineOffset], template[serverLineOffset:]
 	content := strings.NewReplacer(
-		":443", address, "127.0.0.1:8999", formatAddress(ReservePorts(c.t, 1)),
+		":443", address, "8999", strconv.Itoa(ReservePorts(c.t, 1)),
 		"/etc/haproxy/s3.pem", c.CertificateFile, "/etc/haproxy/skerry-ca.pem", c.CertificateFile,
 	).Replace(common)
 	for server, url := range c.Endpoints {
@@ -49,11 +58,15 @@ func (c *Cluster) StartHAProxy(replacements ...string) (endpoint string) {
 	path := filepath.Join(c.t.TempDir(), "haproxy.cfg")
 	require.NoError(c.t, os.WriteFile(path, []byte(content), 0o600))
 
-	command := exec.CommandContext(c.t.Context(), binary, "-db", "-f", path)
-	command.Stderr = c.t.Output()
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	require.NoError(c.t, command.Start())
-	c.t.Cleanup(func() { _ = command.Wait() }) // The end of the test has killed it.
+	startProcess := func(arguments ...string) (pid string) {
+		command := exec.CommandContext(c.t.Context(), binary, append([]string{"-db", "-f", path}, arguments...)...)
+		command.Stderr = c.t.Output()
+		command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		require.NoError(c.t, command.Start())
+		c.t.Cleanup(func() { _ = command.Wait() }) // The end of the test has killed it.
+		return strconv.Itoa(command.Process.Pid)
+	}
+	pid := startProcess()
 	endpoint = scheme + address
 	c.WaitUntil(commandTimeout, func() error {
 		response, err := c.HTTPClient.Head(endpoint + "/-/health/ready")
@@ -62,7 +75,7 @@ func (c *Cluster) StartHAProxy(replacements ...string) (endpoint string) {
 		}
 		return err
 	})
-	return endpoint
+	return endpoint, func() { pid = startProcess("-sf", pid) }
 }
 
 // SetS3Options adds lines such as "drain_delay: 2s" to the section s3 of a cluster with Options.HTTPS.

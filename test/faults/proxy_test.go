@@ -81,6 +81,42 @@ func checkProxyDuringStall(t *testing.T, options cluster.Options) {
 	f.Resume(0)
 }
 
+// The old process of a reloaded HAProxy keeps its idle connections, but runs no health checks.
+func TestReloadedProxyReleasesTheWritesOfAStalledServer(t *testing.T) {
+	t.Parallel()
+	c := cluster.New(t, cluster.Options{})
+	endpoint, reload := c.StartReloadableHAProxy("leastconn", "roundrobin")
+	ctx := newRecoveryContext(t)
+	sendRequest := func(client *http.Client, method string) (isLast bool, err error) {
+		request, err := http.NewRequestWithContext(ctx, method, endpoint+"/-/health/ready", nil)
+		require.NoError(t, err)
+		response, err := client.Do(request)
+		if err != nil {
+			return false, err
+		}
+		return response.Close, response.Body.Close()
+	}
+	clients := make([]*http.Client, 9) // Each has one connection.
+	for index := range clients {
+		clients[index] = &http.Client{Transport: &http.Transport{}}
+		_, err := sendRequest(clients[index], http.MethodHead)
+		require.NoError(t, err)
+	}
+	reload()
+	c.WaitUntil(recoveryTimeout, func() error {
+		if isLast, err := sendRequest(clients[0], http.MethodHead); !isLast {
+			return errors.Join(errors.New("the old process is not stopping"), err)
+		}
+		return nil
+	})
+	c.Pause(0)
+	defer c.Resume(0)
+	for _, client := range clients[1:] {
+		_, err := sendRequest(client, http.MethodPut)
+		require.NotErrorIs(t, err, context.DeadlineExceeded)
+	}
+}
+
 // startProxyForServer starts an HAProxy that sends every request to server, and does not report a client's disconnection.
 func (f *fixture) startProxyForServer(server int) (endpoint string) {
 	return f.StartHAProxy("option abortonclose", "", "balance leastconn", fmt.Sprintf("use-server server%d if TRUE", server), " check inter", " inter")

@@ -30,7 +30,9 @@ def start_tls_cluster_with_proxy(cluster: Cluster) -> None:
     start_tls_cluster(cluster, SERVER_COUNT, "  drain_delay: 2s\n")
     directory, port = cluster.directory, cluster.get_port(PROXY)
     (directory / "s3.pem").write_bytes((directory / "tls.crt").read_bytes() + (directory / "tls.key").read_bytes())
-    server_lines = "\n  ".join(f"server server{index} 127.0.0.1:{cluster.get_port(index)} verifyhost localhost" for index in range(SERVER_COUNT))
+    server_lines = "\n  ".join(
+        f"server server{index} 127.0.0.1:{cluster.get_port(index)} verifyhost localhost sni str(localhost)" for index in range(SERVER_COUNT)
+    )
     replacements = {
         "8999": str(port + 1),
         "bind :443": f"bind 127.0.0.1:{port}",

@@ -119,18 +119,19 @@ def build_binary(source_directory: Path, output_path: Path, *flags: object) -> P
     return output_path
 
 
-def start_proxy(cluster: Cluster, frontend: str, backends: list[str], prefix: Sequence[str] = ()) -> None:
+def start_proxy(cluster: Cluster, frontend: str, backends: list[str], prefix: Sequence[str] = (), max_connections: int = 200) -> None:
     """Starts HAProxy with packaging/haproxy.cfg, without TLS. frontend and backends have the form ADDRESS:PORT."""
     config = find_source_file(cluster, "packaging/haproxy.cfg").read_text()
     server_lines = "\n  ".join(f"server server{index} {backend}" for index, backend in enumerate(backends))
     replacements = {r"bind :443.*": f"bind {frontend}", r"ssl verify required ca-file \S+": "", r"server node01 .*": server_lines}
+    config = config.replace("8999", str(int(frontend.rpartition(":")[2]) + 1))
     for pattern, replacement in replacements.items():
         config, match_count = re.subn(pattern, replacement, config)
         check_setup(match_count, f"haproxy.cfg to match {pattern!r}", "no match")
     config_path = cluster.directory / f"haproxy-{frontend}.cfg"
     config_path.write_text(config)
     run_program("haproxy", "-c", "-f", config_path)
-    subprocess.Popen([*prefix, "haproxy", "-n", "200", "-f", config_path], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    subprocess.Popen([*prefix, "haproxy", "-n", str(max_connections), "-f", config_path], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
 
 def list_allowed_system_calls(cluster: Cluster) -> set[str]:
