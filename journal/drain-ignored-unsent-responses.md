@@ -16,4 +16,5 @@ The case "shutdown" of `TestSocketWithUnsentBytesIsClosedEarly` now closes the s
 
 **Cost.** One system call per connection and second of a drain. A client that never reads the end of a response delays `drain` by up to 17 minutes (the idle and download timeouts), and SIGTERM by `s3.drain_timeout`.
 
-**Not covered.** Bytes that are sent but not yet acknowledged do not count. They are lost only if the network drops them and their retransmissions until the reboot.
+**Unacknowledged bytes.** The first fix read `tcpi_notsent_bytes`, which omits the bytes in flight. With a client's packets dropped, `drain` ended while 8,549 bytes were queued.
+It now reads `SIOCOUTQ`. Nearly every closing connection has such bytes for one round trip, so the waits poll from 10 ms instead of every second.

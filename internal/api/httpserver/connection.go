@@ -27,8 +27,9 @@ const (
 	// writeRetryInterval is how often a blocked write tests for progress. The kernel wakes a
 	// writer only when much of its queue has drained, which takes a slow client minutes.
 	writeRetryInterval = 30 * time.Second
-	// unsentPollInterval is how often closeAfterSending tests for progress.
-	unsentPollInterval = time.Second
+	// These bound how often a wait for unsent bytes tests for progress. Most need only one round trip.
+	firstUnsentPollInterval = 10 * time.Millisecond
+	unsentPollInterval      = time.Second
 )
 
 // Connection is a client socket below TLS. It applies downloadTimeout.
@@ -178,8 +179,11 @@ func (c *Connection) Close() error {
 func (c *Connection) closeAfterSending() {
 	var blockedDuration time.Duration
 	unsentCount := c.countUnsentBytes()
-	for unsentCount > 0 && blockedDuration < downloadTimeout && clock.Sleep(c.listener.sendContext, unsentPollInterval) {
-		blockedDuration += unsentPollInterval
+	for interval := firstUnsentPollInterval; unsentCount > 0 && blockedDuration < downloadTimeout; interval = min(2*interval, unsentPollInterval) {
+		if !clock.Sleep(c.listener.sendContext, interval) {
+			break
+		}
+		blockedDuration += interval
 		if currentCount := c.countUnsentBytes(); currentCount < unsentCount {
 			unsentCount, blockedDuration = currentCount, 0
 		}
@@ -187,12 +191,14 @@ func (c *Connection) closeAfterSending() {
 	_ = c.closeSocket() // fails only after an eviction
 }
 
-// countUnsentBytes returns 0 for a connection that is closed or reset.
-func (c *Connection) countUnsentBytes() uint32 {
-	if info := c.readTCPInfo(); info.State != unix.BPF_TCP_CLOSE {
-		return info.Notsent_bytes
+// countUnsentBytes includes the bytes that the client has not acknowledged, which the kernel may have to send again.
+// It returns 0 for a connection that is closed or reset.
+func (c *Connection) countUnsentBytes() (byteCount int) {
+	if c.readTCPInfo().State != unix.BPF_TCP_CLOSE {
+		// Both calls fail only for a closed socket.
+		_ = c.controlSocket(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
 	}
-	return 0
+	return byteCount
 }
 
 func (c *Connection) closeSocket() error {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"skerry/internal/base/stall"
 	"skerry/internal/testutil/testbytes"
@@ -82,8 +83,16 @@ func closeWithUnsentBytes(t *testing.T) (client net.Conn, server *Connection, wr
 	require.NoError(t, err)
 	server = accepted.(*Connection)
 	writtenCount, _ = server.writer.TryWrite(make([]byte, 16<<20))
+	waitForAcknowledgments(server)
 	require.NoError(t, server.Close())
 	return client, server, writtenCount
+}
+
+// waitForAcknowledgments sleeps in real time, in which the client's kernel delays them.
+func waitForAcknowledgments(c *Connection) {
+	for c.readTCPInfo().Unacked > 0 {
+		_ = unix.Nanosleep(&unix.Timespec{Nsec: 1e6}, nil) // An interruption only shortens the sleep.
+	}
 }
 
 func isSocketOpen(c *Connection) bool { return c.controlSocket(func(uintptr) {}) == nil }
@@ -100,10 +109,11 @@ func TestSocketWithUnsentBytesStaysOpenForTheDownloadTimeout(t *testing.T) {
 
 func TestSocketWithUnsentBytesIsClosedEarly(t *testing.T) {
 	for name, endWait := range map[string]func(t *testing.T, client net.Conn, server *Connection, writtenCount int){
-		"complete download": func(t *testing.T, client net.Conn, _ *Connection, writtenCount int) {
+		"complete download": func(t *testing.T, client net.Conn, server *Connection, writtenCount int) {
 			received, err := io.ReadAll(client)
 			require.NoError(t, err)
 			require.Equal(t, writtenCount, len(received))
+			waitForAcknowledgments(server)
 		},
 		"reset": func(t *testing.T, client net.Conn, server *Connection, _ int) {
 			require.NoError(t, client.Close())

@@ -127,8 +127,8 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	if err := s.server.Shutdown(ctx); err != nil {
 		return err
 	}
-	for len(s.ListUnsentResponses()) > 0 {
-		if !clock.Sleep(ctx, unsentPollInterval) {
+	for interval := firstUnsentPollInterval; len(s.ListUnsentResponses()) > 0; interval = min(2*interval, unsentPollInterval) {
+		if !clock.Sleep(ctx, interval) {
 			return ctx.Err()
 		}
 	}
