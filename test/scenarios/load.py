@@ -6,6 +6,7 @@ import json
 import os
 import random
 import resource
+import shutil
 import signal
 import socket
 import statistics
@@ -16,9 +17,9 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
-from cluster import Cluster, Skip, check_result, check_setup, count_responses, map_concurrently, measure_seconds
-from host import limit_cores, run_program
-from s3 import KIB, MIB, Request, Response, build_bulk_delete, open_connection, read_response, write_request
+from cluster import Cluster, Skip, check_result, check_setup, count_responses, map_concurrently, measure_seconds, wait_until
+from host import limit_cores, require_programs, run_program, start_proxy
+from s3 import KIB, MIB, Request, Response, build_bulk_delete, open_connection, read_response, send_request, write_request
 
 
 def pause_server(cluster: Cluster, server: int, seconds: float) -> None:
@@ -345,3 +346,43 @@ def test_rotating_latch(cluster: Cluster) -> None:
                 f"a median of at most {max_seconds * 1000:.0f} ms for PUTs of 200 KiB, 30 s after the load",
                 f"{seconds * 1000:.0f} ms, against {control_seconds * 1000:.0f} ms before it",
             )
+
+
+def test_pipeline_through_proxy_on_576_disks(cluster: Cluster) -> None:
+    """`pipeline` through the shipped HAProxy on 48 servers of 12 disks must give no wrong answer and end `healthy`,
+    while one server is paused for 30 s and a disk in one of its sets is rebuilt. It needs 100 ports. PIPELINE_RATE sets the requests per second.
+    """
+    require_programs("haproxy")
+    server_count, rate = 48, os.environ.get("PIPELINE_RATE", "1000")
+    cluster.start_cluster(server_count, disk_count=12)
+    cluster.require_healthy()
+    port = cluster.get_port(server_count)
+    start_proxy(cluster, f"127.0.0.1:{port}", [f"127.0.0.1:{cluster.get_port(server)}" for server in range(server_count)], max_connections=9000)
+    check_setup(wait_until(lambda: send_request(port, Request("HEAD")).is_success(), 20), "a working proxy", "errors for 20 s")
+    workload = ["bench", "pipeline", "--endpoint", f"http://127.0.0.1:{port}", "--keys", "30000", "--files", "16", "--file-size", "16MiB"]
+    cluster.require_command(*workload, "--phase", "load")
+    cluster.require_healthy()
+    disks = cluster.list_disks()
+    replaced = disks[0]
+    paused_server = next(int(disk["server"].removeprefix("server")) for disk in disks[1:] if disk["set"] == replaced["set"])
+
+    report_path = cluster.directory / "pipeline.json"
+    run_arguments = ["--phase", "run", "--rate", rate, "--warm-up", "0s", "--duration", "50s", "--output", str(report_path)]
+    bench = subprocess.Popen([cluster.binary, *workload, *run_arguments], env=cluster.environment)
+    time.sleep(10)
+    with ThreadPoolExecutor() as pool:
+        pause = pool.submit(pause_server, cluster, paused_server, 30)
+        time.sleep(2)
+        removed_path = cluster.directory / "removed-disk"
+        os.rename(replaced["path"], removed_path)
+        os.mkdir(replaced["path"])
+        cluster.require_command("disk", "replace", replaced["server"], replaced["path"])
+        check_setup(not pause.done() and bench.poll() is None, "a replacement during the pause and the load", "a later one")
+    exit_code = bench.wait()
+    shutil.rmtree(removed_path)
+    check_setup(report_path.exists(), "the report of `skerry bench`", f"exit code {exit_code}")
+    report = json.loads(report_path.read_text())
+    is_correct = exit_code == 0 and not report["wrong_answers"] and not report["audit_failures"] and report["audited_keys"]
+    check_result(is_correct, "no wrong answer", {name: report.get(name) for name in ("wrong_answer_examples", "audit_failures", "audited_keys", "errors")})
+    check_result(cluster.wait_until_healthy(90), "a healthy cluster within 90 s of the load's end", cluster.get_status()["problems"])
+    check_setup(cluster.sum_metric("skerry_heal_repaired_objects_total"), "a rebuild that repairs objects", "none")
