@@ -99,6 +99,8 @@ The first line of an entry says whether its decision is current, superseded or r
 ## Upgrades and operations
 
 - [Fencing the earlier runs of skerry-copy](copy-leases.md)
+- [One HAProxy configuration for 2.6 to 3.4](proxy-versions.md)
+- [Two defaults that needed a caveat](safe-defaults.md)
 - [Cluster-wide views without a collector](console-and-metrics.md)
 - [Encryption at rest](disk-encryption.md)
 - [Draining, and testing the manual](drain-and-procedures.md)

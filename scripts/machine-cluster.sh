@@ -25,6 +25,7 @@
 #   REPLACED_DISK (a mount point; required by fill, and by fault, which empties it)
 #   OUTPUT_DIRECTORY       for the log, and each generator's report
 set -euo pipefail
+export SKERRY_ALLOW_DIRECTORIES=true
 
 readonly WARM_UP_SECONDS=10 RECOVERY_SECONDS=10
 server_count=${SERVER_COUNT:-48}

@@ -16,6 +16,9 @@ import (
 	"skerry/internal/config"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/server"
+	"skerry/internal/storage/disk"
+	"skerry/internal/storage/localdisk"
+	"skerry/internal/storage/volume"
 )
 
 type diskCommand struct {
@@ -52,8 +55,21 @@ func isSameDirectory(first, second string) bool {
 	return firstErr == nil && secondErr == nil && os.SameFile(firstInfo, secondInfo)
 }
 
+type directoriesFlag struct {
+	AllowDirectories bool `env:"SKERRY_ALLOW_DIRECTORIES" help:"Accept a path of a real host at which no filesystem is mounted."`
+}
+
+// requireMount keeps the data of an unmounted disk off the filesystem that holds its mount point.
+func (f directoriesFlag) requireMount(owner config.Server, path string) error {
+	if f.AllowDirectories || owner.IsLocal() || localdisk.IsMountRoot(path) {
+		return nil
+	}
+	return localdisk.NewUnmountedError(path)
+}
+
 type diskReplaceCommand struct {
 	diskArguments
+	directoriesFlag
 }
 
 func (c *diskReplaceCommand) Run(ctx context.Context) error {
@@ -61,7 +77,9 @@ func (c *diskReplaceCommand) Run(ctx context.Context) error {
 		if err := s.cluster.RefuseAmbiguousNames(c.Server); err != nil {
 			return health.DiskStatus{}, err
 		}
-		return s.ReplaceDisk(ctx, c.makeRequest(s.cluster))
+		request := c.makeRequest(s.cluster)
+		request.AllowsDirectory = c.AllowDirectories
+		return s.ReplaceDisk(ctx, request)
 	})
 }
 
@@ -85,6 +103,7 @@ func (c *diskDeclareLostCommand) Run(ctx context.Context) error {
 
 type diskFormatCommand struct {
 	localServerFlags
+	directoriesFlag
 }
 
 func (c *diskFormatCommand) Run(ctx context.Context) error {
@@ -93,6 +112,13 @@ func (c *diskFormatCommand) Run(ctx context.Context) error {
 		return err
 	}
 	disks := server.DescribeDisks(cluster, index)
+	for _, path := range disks.Paths {
+		if _, err := volume.ReadIdentity(vfs.Default, path); errors.Is(err, disk.ErrUnformatted) {
+			if err := c.requireMount(cluster.Servers[index], path); err != nil {
+				return err
+			}
+		}
+	}
 	if isAdded := index >= len(cluster.Topology.Servers); isAdded {
 		layout, err := sendRequest(ctx, adminFlags{configFlag: c.configFlag, Timeout: time.Minute}, getLayout)
 		if err != nil {

@@ -24,6 +24,7 @@ const copyProgressInterval = 10 * time.Second
 
 type diskCopyCommand struct {
 	localServerFlags
+	directoriesFlag
 }
 
 // machineReplacement is one run of `skerry disk copy`. It implements diskcopy.Server.
@@ -31,6 +32,7 @@ type machineReplacement struct {
 	client *adminclient.Client
 	id     int
 	server config.Server
+	directoriesFlag
 
 	waitProgress progressPrinter
 }
@@ -45,7 +47,7 @@ func (c *diskCopyCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	r := &machineReplacement{client: client, id: id, server: cluster.Servers[id]}
+	r := &machineReplacement{client: client, id: id, server: cluster.Servers[id], directoriesFlag: c.directoriesFlag}
 	// An earlier run may have ended just after the layout changed.
 	if isDone, err := r.activateCopies(ctx); isDone || err != nil {
 		return err
@@ -72,7 +74,7 @@ func (r *machineReplacement) activateCopies(ctx context.Context) (isDone bool, e
 	}
 	for _, path := range r.server.Disks {
 		if !slices.Contains(activePaths, path) {
-			fmt.Printf("%s has no copy. Unless it is a mount point, run `skerry disk replace` after the start.\n", path)
+			fmt.Printf("%s has no copy. Unless it is a mount point, run `skerry disk replace --allow-directories` after the start.\n", path)
 		}
 	}
 	fmt.Printf("This machine now holds the disks of %s, and the previous one stops. Start %[1]s here now.\n", r.server.Name)
@@ -126,8 +128,11 @@ func (r *machineReplacement) inspectSource(ctx context.Context) (source *health.
 		if !disk.State.IsInService() {
 			continue
 		}
-		// This also catches most mount points without their disk. A directory that does not exist yet has no size.
 		path := r.server.Disks[index]
+		if err := r.requireMount(r.server, path); err != nil {
+			return nil, nil, err
+		}
+		// A directory that does not exist yet has no size.
 		if usage, err := vfs.Default.GetDiskUsage(path); err == nil && usage.TotalBytes < disk.UsedBytes {
 			return nil, nil, fmt.Errorf("the filesystem at %s has %s, but the disk to copy holds %s",
 				path, humanize.IBytes(usage.TotalBytes), humanize.IBytes(disk.UsedBytes))

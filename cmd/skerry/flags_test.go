@@ -44,3 +44,22 @@ func TestHostThatIsNamedLikeAnotherServerIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, 1, index)
 }
+
+func TestUnmountedPathOfARealHostIsFormattedOnlyOnRequest(t *testing.T) {
+	c := cluster.Initialize(t, cluster.Options{})
+	directory, diskPath := t.TempDir(), t.TempDir()
+	_, err := c.RunCommand("init", "--dir", directory, "--hosts", "node{1...4}.invalid", "--mounts", diskPath, "--allow-http")
+	require.NoError(t, err)
+	arguments := []string{"disk", "format", "--name", "server0", "--config", filepath.Join(directory, "cluster.yaml")}
+	_, err = c.RunCommand(arguments...)
+	require.ErrorContains(t, err, "no filesystem is mounted at "+diskPath)
+	entries, err := os.ReadDir(diskPath)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+
+	output, err := c.RunCommand(append(arguments, "--allow-directories")...)
+	require.NoError(t, err)
+	assert.Contains(t, string(output), "Formatted "+diskPath)
+	_, err = c.RunCommand(arguments...)
+	assert.NoError(t, err, "a formatted directory needs no flag")
+}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"skerry/internal/base/linebuffer"
 	"skerry/internal/server"
@@ -22,6 +23,8 @@ type serverCommand struct {
 	LogFormat string     `default:"text" enum:"text,json" help:"text or json."`
 
 	StopOnStdinClose bool `hidden:"" help:"Drain and exit when standard input closes."`
+	// SkipDefaultDrainDelay saves 2 s at each stop of `skerry dev` and of a test cluster. See journal/safe-defaults.md.
+	SkipDefaultDrainDelay bool `hidden:"" env:"SKERRY_SKIP_DEFAULT_DRAIN_DELAY" help:"Take an absent s3.drain_delay as 0s."`
 }
 
 // Run keeps a blocked or closed standard error from stopping the server, whose control paths all log.
@@ -40,6 +43,9 @@ func (c *serverCommand) runServer(ctx context.Context, logOutput io.Writer) erro
 	cluster, self, err := c.loadServer()
 	if err != nil {
 		return err
+	}
+	if c.SkipDefaultDrainDelay && cluster.S3.DrainDelay == nil {
+		cluster.S3.DrainDelay = new(time.Duration)
 	}
 	logger := c.newLogger(logOutput).With("server", cluster.Servers[self].Name)
 	slog.SetDefault(logger)

@@ -77,6 +77,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		{"allow_http: true", "allow_http: sure", "expected true or false"},
 		{"allow_http: true", "drain_timeout: 30", "expected a duration"},
 		{"allow_http: true", "drain_timeout: -1s", "expected a duration"},
+		{"allow_http: true", "drain_delay: -1s", "expected a duration"},
 		{"allow_http: true", "tls_certificate: server.pem", "must be set together"},
 		{"parity: 4", "parity: 8", "nearest valid parity is 7"},
 		{"last_set: 35", "last_set: 36", "form sets 0 to 35"},
@@ -95,6 +96,14 @@ func TestLayoutEditsAreRefused(t *testing.T) {
 	for original, replacement := range map[string]string{"parity: 4": "parity: 3", "...48}": "...64}", "last_set: 35": "last_set: 34"} {
 		_, err := Parse([]byte(strings.Replace(content, original, replacement, 1)), examplePath)
 		assert.ErrorContains(t, err, "would make stored objects unreachable")
+	}
+}
+
+func TestDrainDelayIsZeroOnlyOnRequest(t *testing.T) {
+	for fields, expected := range map[string]time.Duration{"": 2 * time.Second, ", drain_delay: 0s": 0, ", drain_delay: 5s": 5 * time.Second} {
+		config, err := Parse([]byte(strings.Replace(generateExample(t), "allow_http: true", "{allow_http: true"+fields+"}", 1)), examplePath)
+		require.NoError(t, err)
+		assert.Equal(t, expected, config.S3.GetDrainDelay(), "fields=%q", fields)
 	}
 }
 

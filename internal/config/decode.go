@@ -89,6 +89,9 @@ func (lines lineIndex) checkNode(node *yaml.Node, target reflect.Type, path stri
 	if node.Kind == yaml.AliasNode {
 		node = node.Alias
 	}
+	if target.Kind() == reflect.Pointer {
+		target = target.Elem()
+	}
 	switch {
 	case node.Kind == yaml.MappingNode && target.Kind() == reflect.Struct:
 		return lines.checkMapping(node, target, path)

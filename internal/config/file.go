@@ -3,6 +3,7 @@
 package config
 
 import (
+	"cmp"
 	"time"
 
 	"skerry/internal/base/parse"
@@ -15,8 +16,10 @@ const FormatVersion = 1
 
 // Defaults of optional fields.
 const (
-	DefaultS3Port       = 9000
-	DefaultRegion       = "us-east-1"
+	DefaultS3Port = 9000
+	DefaultRegion = "us-east-1"
+	// DefaultDrainDelay lets the health checks of packaging/haproxy.cfg withdraw a server.
+	DefaultDrainDelay   = 2 * time.Second
 	DefaultDrainTimeout = 30 * time.Second
 )
 
@@ -56,16 +59,19 @@ type ServerGroup struct {
 
 // S3 configures the client listener.
 type S3 struct {
-	Region         string        `yaml:"region,omitempty"`
-	Domains        []string      `yaml:"domains,omitempty,flow"`
-	TLSCertificate string        `yaml:"tls_certificate,omitempty"`
-	TLSKey         string        `yaml:"tls_key,omitempty"`
-	AllowHTTP      bool          `yaml:"allow_http,omitempty"`
-	MaxConnections int           `yaml:"max_connections,omitempty"`
-	MaxRequests    int           `yaml:"max_requests,omitempty"`
-	DrainDelay     time.Duration `yaml:"drain_delay,omitempty"`
-	DrainTimeout   time.Duration `yaml:"drain_timeout,omitempty"`
+	Region         string         `yaml:"region,omitempty"`
+	Domains        []string       `yaml:"domains,omitempty,flow"`
+	TLSCertificate string         `yaml:"tls_certificate,omitempty"`
+	TLSKey         string         `yaml:"tls_key,omitempty"`
+	AllowHTTP      bool           `yaml:"allow_http,omitempty"`
+	MaxConnections int            `yaml:"max_connections,omitempty"`
+	MaxRequests    int            `yaml:"max_requests,omitempty"`
+	DrainDelay     *time.Duration `yaml:"drain_delay,omitempty"`
+	DrainTimeout   time.Duration  `yaml:"drain_timeout,omitempty"`
 }
+
+// GetDrainDelay distinguishes an absent drain_delay from one of 0s.
+func (s S3) GetDrainDelay() time.Duration { return *cmp.Or(s.DrainDelay, new(DefaultDrainDelay)) }
 
 // Memory bounds the caches and buffers of each server.
 type Memory struct {

@@ -33,6 +33,9 @@ type Server struct {
 	Media media.Type
 }
 
+// IsLocal reports whether the server belongs to a cluster on one machine, whose disks are usually plain directories.
+func (s Server) IsLocal() bool { return isLoopback(s.Host) }
+
 // ListMachines returns the Machine of each server, by ID.
 func (c *Config) ListMachines() []topology.Machine {
 	machines := make([]topology.Machine, len(c.Servers))

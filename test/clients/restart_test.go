@@ -54,8 +54,8 @@ func (s *session) overwriteWithoutRetries(ctx context.Context) (err error) {
 func TestRollingRestartInterruptsNoSamtoolsStream(t *testing.T) {
 	// The file exceeds all socket buffers, and a stream outlasts what SIGTERM alone would wait for.
 	const copyCount, streamDuration = 6, 8 * time.Second
-	c := cluster.Initialize(t, cluster.Options{HTTPS: true})
-	c.SetS3Options("drain_delay: 2s", "drain_timeout: 100ms")
+	c := cluster.Initialize(t, cluster.Options{HTTPS: true, Environment: []string{"SKERRY_SKIP_DEFAULT_DRAIN_DELAY=false"}})
+	c.SetS3Options("drain_timeout: 100ms")
 	c.Start(c.ListServers()...)
 	c.WaitUntilReady()
 	s := newSession(t, c, "restart")

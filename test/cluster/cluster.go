@@ -106,7 +106,7 @@ func Initialize(t testing.TB, options Options) *Cluster {
 		processes:  make([]*process, serverCount),
 	}
 	c.ConfigFile = filepath.Join(c.Directory, "cluster.yaml")
-	c.environment = append(os.Environ(), "SKERRY_ACCESS_KEY="+c.AccessKey, "SKERRY_SECRET_KEY="+c.SecretKey)
+	c.environment = append(os.Environ(), "SKERRY_ACCESS_KEY="+c.AccessKey, "SKERRY_SECRET_KEY="+c.SecretKey, "SKERRY_SKIP_DEFAULT_DRAIN_DELAY=true")
 	c.environment = append(c.environment, options.Environment...)
 	if options.InjectsFaults {
 		c.Binary = findFaultBinary(t)

@@ -103,6 +103,7 @@ class Cluster:
         self.audit_directory = self.directory / "audit"
         self.audit_config = f"audit:\n  directory: {self.audit_directory}\n  max_size: 128MiB\n"
         self.environment = os.environ | {"SKERRY_ACCESS_KEY": ACCESS_KEY, "SKERRY_SECRET_KEY": SECRET_KEY, "SKERRY_CONFIG": str(self.config_path)}
+        self.environment |= {"SKERRY_SKIP_DEFAULT_DRAIN_DELAY": "true", "SKERRY_ALLOW_DIRECTORIES": "true"}
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
 
     def get_port(self, server: int) -> int:

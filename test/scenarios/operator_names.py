@@ -123,7 +123,7 @@ def test_installation_fails_in_private_directory(cluster: Cluster) -> None:
         working_directory.mkdir()
         working_directory.chmod(directory_mode)
         return subprocess.run(
-            ["runuser", "-u", "nobody", "--", binary, "disk", "format", "--name", "node1"],
+            ["runuser", "-u", "nobody", "--", binary, "disk", "format", "--name", "node1", "--allow-directories"],
             cwd=working_directory,
             env={"PATH": os.environ["PATH"]},
             capture_output=True,

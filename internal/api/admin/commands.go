@@ -14,6 +14,7 @@ import (
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/pace"
+	"skerry/internal/storage/localdisk"
 )
 
 const (
@@ -28,6 +29,8 @@ const (
 type DiskRequest struct {
 	Server string `json:"server"`
 	Path   string `json:"path"`
+	// AllowsDirectory lets ReplaceDisk format a path of a real host at which no filesystem is mounted.
+	AllowsDirectory bool `json:"allows_directory,omitempty"`
 }
 
 func (s *CommandServer) findServer(name string) (int, error) {
@@ -48,7 +51,11 @@ func (s *CommandServer) ReplaceDisk(ctx context.Context, request DiskRequest) (h
 	defer cancel()
 	var status health.DiskStatus
 	for start := time.Now(); ; {
-		status, err = callServer[health.DiskStatus](ctx, s, server, rpc.ReplaceDisk, request.Path)
+		method := rpc.ReplaceDisk
+		if request.AllowsDirectory && !s.acceptsEveryDirectory(server) {
+			method = rpc.ReplaceDirectory
+		}
+		status, err = callServer[health.DiskStatus](ctx, s, server, method, request.Path)
 		if !errors.Is(err, transport.ErrNotSent) || time.Since(start) >= connectTimeout || !clock.Sleep(ctx, connectRetryInterval) {
 			break
 		}
@@ -62,6 +69,17 @@ func (s *CommandServer) ReplaceDisk(ctx context.Context, request DiskRequest) (h
 }
 
 func (s *CommandServer) replaceLocalDisk(ctx context.Context, path string) (health.DiskStatus, error) {
+	if s.options.Config.Servers[s.options.Transport.Self()].IsLocal() {
+		return s.replaceLocalDirectory(ctx, path)
+	}
+	return s.adoptDisk(ctx, path, s.options.Disks.ReplaceMounted)
+}
+
+func (s *CommandServer) replaceLocalDirectory(ctx context.Context, path string) (health.DiskStatus, error) {
+	return s.adoptDisk(ctx, path, s.options.Disks.Replace)
+}
+
+func (s *CommandServer) adoptDisk(ctx context.Context, path string, replace func(context.Context, string) (localdisk.Status, error)) (health.DiskStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, replaceTimeout)
 	defer cancel()
 	// An added server whose disks are all empty learns of its own addition from a peer, shortly after it connects.
@@ -70,7 +88,7 @@ func (s *CommandServer) replaceLocalDisk(ctx context.Context, path string) (heal
 			return health.DiskStatus{}, fmt.Errorf("%s has not received the layout that adds it: %w", s.getLocalName(), err)
 		}
 	}
-	local, err := s.options.Disks.Replace(ctx, path)
+	local, err := replace(ctx, path)
 	if err != nil {
 		return health.DiskStatus{}, err
 	}

@@ -126,7 +126,7 @@ func (s *CommandServer) StartDraining(ctx context.Context) (withdrawnAt time.Tim
 	ctx, cancel := context.WithTimeout(ctx, lockDrainTimeout)
 	defer cancel()
 	s.options.Records.Drain(ctx)
-	return start.Add(s.options.Config.S3.DrainDelay)
+	return start.Add(s.options.Config.S3.GetDrainDelay())
 }
 
 // DrainServer starts or continues a drain, and reports its progress within a few seconds.

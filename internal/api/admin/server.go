@@ -123,6 +123,7 @@ func NewCommandServer(options Options) *CommandServer {
 	handleMethod(s, rpc.ListPeers, s.listLocalPeers)
 	handleMethod(s, rpc.ListLocks, s.listLocalLocks)
 	handleMethod(s, rpc.ReplaceDisk, s.replaceLocalDisk)
+	handleMethod(s, rpc.ReplaceDirectory, s.replaceLocalDirectory)
 	handleMethod(s, rpc.ExchangeDiskPaths, s.recordDiskPaths)
 	handleMethod(s, rpc.DeclareLost, s.recordLostDisk)
 	handleMethod(s, rpc.SetThrottle, s.setLocalThrottle)

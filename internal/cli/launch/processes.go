@@ -87,14 +87,14 @@ func (p *Processes) startServer(ctx context.Context, member config.Server) error
 	defer logFile.Close()
 
 	command := exec.CommandContext(ctx, executable,
-		"server", "--config", p.configPath, "--name", member.Name, "--stop-on-stdin-close")
+		"server", "--config", p.configPath, "--name", member.Name, "--stop-on-stdin-close", "--skip-default-drain-delay")
 	command.Stdout, command.Stderr = logFile, logFile
 	// In its own process group, the server receives one SIGTERM and not Ctrl-C as well.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error {
 		return errors.Join(command.Process.Signal(syscall.SIGCONT), command.Process.Signal(syscall.SIGTERM))
 	}
-	command.WaitDelay = p.cluster.S3.DrainDelay + p.cluster.S3.DrainTimeout + killDelay
+	command.WaitDelay = p.cluster.S3.GetDrainDelay() + p.cluster.S3.DrainTimeout + killDelay
 	// The kernel closes this pipe even if this process is killed.
 	if _, err := command.StdinPipe(); err != nil {
 		return err

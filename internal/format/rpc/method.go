@@ -90,6 +90,7 @@ const (
 	RefreshQuotas    Method = 112
 	GetOverview      Method = 113
 
+	ReplaceDirectory   Method = 119
 	CountAvailableSets Method = 120
 	GetLoad            Method = 121
 	ExchangeDiskPaths  Method = 125

@@ -204,6 +204,11 @@ func (m *Manager) releaseSet(s *supervisor) {
 	s.hasClaim = false
 }
 
+// NewUnmountedError refuses a path of a real host at which no disk is mounted.
+func NewUnmountedError(path string) error {
+	return fmt.Errorf("no filesystem is mounted at %s; mount the disk there, or pass --allow-directories to store its data on the parent's filesystem", path)
+}
+
 // IsMountRoot reports whether path is on another filesystem than its parent.
 // A bind mount within one filesystem, which a service sandbox creates over an
 // unmounted mount point, does not qualify.

@@ -105,7 +105,7 @@ func NewManager(options Options) *Manager {
 	for _, path := range options.Paths {
 		m.supervisors = append(m.supervisors, &supervisor{
 			manager: m, path: path, logger: options.Logger.With("disk", path),
-			replacements: make(chan chan error), probed: make(chan struct{}), stopped: make(chan struct{}),
+			replacements: make(chan replacement), probed: make(chan struct{}), stopped: make(chan struct{}),
 			suspensions: make(chan suspension), hungCalls: map[directoryID]*disk.HungError{},
 			status: Status{Path: path, State: Opening, Since: time.Now()}, lastSet: unknownSet,
 		})
@@ -163,6 +163,15 @@ func (m *Manager) ListDisks() []Status {
 // missing disks, and returns once it is attached. It never erases a disk that
 // has an identity.
 func (m *Manager) Replace(ctx context.Context, path string) (Status, error) {
+	return m.replaceDisk(ctx, path, false)
+}
+
+// ReplaceMounted is like Replace, but formats path only if it is the root of a filesystem.
+func (m *Manager) ReplaceMounted(ctx context.Context, path string) (Status, error) {
+	return m.replaceDisk(ctx, path, true)
+}
+
+func (m *Manager) replaceDisk(ctx context.Context, path string, requiresMount bool) (Status, error) {
 	index := slices.Index(m.options.Paths, path)
 	if index < 0 {
 		return Status{}, fmt.Errorf("%s is not a disk of this server; expected one of %s",
@@ -173,7 +182,7 @@ func (m *Manager) Replace(ctx context.Context, path string) (Status, error) {
 	}
 	s, result := m.supervisors[index], make(chan error, 1)
 	select {
-	case s.replacements <- result:
+	case s.replacements <- replacement{requiresMount, result}:
 	case <-s.stopped:
 		return Status{}, errors.New("the server is stopping")
 	case <-ctx.Done():

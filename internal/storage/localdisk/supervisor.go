@@ -35,7 +35,7 @@ type supervisor struct {
 	manager      *Manager
 	path         string
 	logger       *slog.Logger
-	replacements chan chan error
+	replacements chan replacement
 	suspensions  chan suspension
 	probed       chan struct{} // closed once the path's identity has been read
 	probedOnce   sync.Once
@@ -97,8 +97,8 @@ func (s *supervisor) run(ctx context.Context) {
 			s.closeStore(s.status.Store.Err())
 		case <-retry:
 			s.probeDisk(ctx)
-		case result := <-s.replacements:
-			result <- s.replaceDisk(ctx)
+		case request := <-s.replacements:
+			request.result <- s.replaceDisk(ctx, request.requiresMount)
 		}
 	}
 }
@@ -112,7 +112,7 @@ func (s *supervisor) probeDisk(ctx context.Context) {
 	err := s.claimStoredIdentity()
 	s.probedOnce.Do(func() { close(s.probed) })
 	if errors.Is(err, disk.ErrUnformatted) && s.isEmptyMountRoot() {
-		err = s.formatDisk(ctx, true)
+		err = s.formatDisk(ctx, true, true)
 		s.wasAutoFormatted = err == nil
 	}
 	if err == nil {
@@ -123,7 +123,7 @@ func (s *supervisor) probeDisk(ctx context.Context) {
 	}
 }
 
-func (s *supervisor) replaceDisk(ctx context.Context) error {
+func (s *supervisor) replaceDisk(ctx context.Context, requiresMount bool) error {
 	if err := s.checkMigration(); err != nil {
 		return err
 	}
@@ -141,7 +141,7 @@ func (s *supervisor) replaceDisk(ctx context.Context) error {
 	}
 	s.closeStore(nil)
 	s.wasAutoFormatted = false
-	if err = s.formatDisk(ctx, false); err == nil {
+	if err = s.formatDisk(ctx, false, requiresMount); err == nil {
 		err = s.openStore()
 	}
 	if err != nil {
@@ -205,7 +205,7 @@ func (s *supervisor) isEmptyMountRoot() bool {
 	return s.runInDirectory(func(fs vfs.FS) error { return volume.CheckEmpty(fs, s.path) }) == nil
 }
 
-func (s *supervisor) formatDisk(ctx context.Context, isAutomatic bool) error {
+func (s *supervisor) formatDisk(ctx context.Context, isAutomatic, requiresMount bool) error {
 	m := s.manager
 	m.waitForAll(ctx, firstProbeTimeout, func(other *supervisor) <-chan struct{} { return other.probed })
 	if m.options.FetchLastPaths != nil && m.isSetAmbiguous(s) {
@@ -226,6 +226,9 @@ func (s *supervisor) formatDisk(ctx context.Context, isAutomatic bool) error {
 	err = s.runInDirectory(func(fs vfs.FS) error {
 		if isAutomatic && (!m.options.IsMountRoot(s.path) || volume.CheckEmpty(fs, s.path) != nil) {
 			return disk.ErrUnformatted // The empty filesystem was unmounted during the waits above.
+		}
+		if requiresMount && m.options.IsMountRoot != nil && !m.options.IsMountRoot(s.path) {
+			return fmt.Errorf("%w: %w", disk.ErrUnformatted, NewUnmountedError(s.path))
 		}
 		return m.options.formatDisk(fs, s.path, set)
 	})
@@ -375,4 +378,10 @@ func (s *supervisor) publishStatus(state State, store *disk.Store, cause error) 
 	defer s.manager.mutex.Unlock()
 	s.status = status
 	s.manager.detectReplacement()
+}
+
+// replacement asks a supervisor to adopt the disk at its path.
+type replacement struct {
+	requiresMount bool
+	result        chan error
 }

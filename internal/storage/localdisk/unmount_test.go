@@ -4,7 +4,22 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
+
+func TestReplacementFormatsAnUnmountedPathOnlyOnRequest(t *testing.T) {
+	runWithDisks(t, func(t *testing.T, f *fixture) {
+		f.emptyDirectory("/b0")
+		f.startManager(false)
+		_, err := f.ReplaceMounted(t.Context(), "/b0")
+		require.ErrorContains(t, err, "no filesystem is mounted at /b0")
+		f.requireStates(Open, Unformatted, Open)
+		_, err = f.Replace(t.Context(), "/b0")
+		require.NoError(t, err)
+		f.requireStates(Open, Open, Open)
+	})
+}
 
 func TestMountPointIsNotFormattedAfterAnUnmountDuringTheWaitForPeers(t *testing.T) {
 	runWithDisks(t, func(_ *testing.T, f *fixture) {

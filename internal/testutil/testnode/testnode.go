@@ -85,7 +85,7 @@ func NewConfig(t testing.TB, options Options) *config.Config {
 		InitialFormatVersion: int(options.FormatVersion),
 		RequireEncryption:    options.FormatVersion != format.Version1 && !options.IsSparse,
 		Servers:              []config.ServerGroup{describeGroup(0, serverCount, diskCount)},
-		S3:                   config.S3{AllowHTTP: true},
+		S3:                   config.S3{AllowHTTP: true, DrainDelay: new(time.Duration)},
 		Heal: config.Heal{
 			SweepCycle: options.Heal.SweepCycle, GarbageGrace: options.Heal.GarbageGrace,
 			UploadExpiry: options.Heal.UploadExpiry, TombstoneAge: options.Heal.TombstoneAge,
