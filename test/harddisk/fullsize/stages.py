@@ -131,8 +131,11 @@ class Stages:
         """The main job, in the phase that takes most of a rebuild's time."""
         self.modify_replaced_disk("dropping extents", "drop-extents")
         self.begin_stage("waiting for the rebuild")
+        self.machine.set_delay(False)  # A real rebuild inspects the records while it copies them.
         if self.client and not self.client.wait_for_status(lambda status: status["replaced"].get("repaired_bytes", 0) > 0, self.options.start_timeout):
             self.events.add_event("error", text="the rebuild of the extents did not begin")
+        self.begin_stage("delays on")
+        self.machine.set_delay(True)
         self.measure_faults("fault-extents")
 
     def run_comparison(self) -> None:
