@@ -12,6 +12,8 @@ import (
 	"skerry/internal/object/access/policy"
 )
 
+const keyTableWarningFullness = 0.8
+
 // KeyRequest describes a new access key.
 type KeyRequest struct {
 	Role string `json:"role"`
@@ -35,7 +37,7 @@ type Key struct {
 	KeyRequest
 	Created time.Time `json:"created,omitzero"`
 	Root    bool      `json:"root"`
-	// Warning says why CreateKey would no longer accept the stored policy.
+	// Warning says why CreateKey would no longer accept the stored policy or, in its result, that the key table is nearly full.
 	Warning string `json:"warning,omitempty"`
 }
 
@@ -78,6 +80,10 @@ func (s *CommandServer) CreateKey(ctx context.Context, request KeyRequest) (Key,
 	audit.GetEntry(ctx).CreatedKey = created.ID
 	key := describeKey(created)
 	key.SecretKey = string(created.Secret)
+	if fullness, err := s.options.Keys.MeasureFullness(ctx); err == nil && fullness >= keyTableWarningFullness {
+		key.Warning = fmt.Sprintf("the key table is %.0f%% full; revoke unused keys", 100*fullness)
+		s.options.Logger.Warn("the key table is nearly full", "fullness", fullness)
+	}
 	return key, nil
 }
 

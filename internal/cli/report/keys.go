@@ -39,6 +39,9 @@ func FormatCreatedKey(key admin.Key) string {
 		d.addRow("Expires:", formatTime(key.Expires))
 	}
 	d.startSection("Store the secret key now; it cannot be shown again.")
+	if key.Warning != "" {
+		d.startSection("Warning: " + key.Warning + ".")
+	}
 	return d.String()
 }
 

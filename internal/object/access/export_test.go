@@ -3,6 +3,8 @@ package access
 import (
 	"context"
 	"fmt"
+	"strings"
+	"time"
 )
 
 // GetRefreshCount returns the number of table reads that lookups have caused.
@@ -37,4 +39,20 @@ func (s *KeyStore) RewriteTable(ctx context.Context, afterRead func()) error {
 		}
 		return keys, err
 	})
+}
+
+// AddKeys stores count keys with descriptions of descriptionBytes.
+func (s *KeyStore) AddKeys(ctx context.Context, count, descriptionBytes int, expires time.Time) error {
+	added := table{}
+	for range count {
+		key := &Key{ID: s.store.keyring.generateID(), Role: ReadOnly, Description: strings.Repeat("x", descriptionBytes), Expires: expires}
+		added[key.ID] = key
+	}
+	return s.store.writeTable(ctx, added)
+}
+
+// CountTableEntries includes the revoked IDs.
+func (s *KeyStore) CountTableEntries(ctx context.Context) (int, error) {
+	keys, err := s.store.readTable(ctx)
+	return len(keys), err
 }

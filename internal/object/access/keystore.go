@@ -129,11 +129,7 @@ func (s *KeyStore) CreateKey(ctx context.Context, request CreateRequest) (*Key, 
 		_, isUsed = keys[key.ID]
 	}
 	keys[key.ID] = key
-	err = keys.checkSize()
-	if errors.Is(err, errTooManyRevokedIDs) {
-		err = s.store.purgeRevokedIDs(ctx, keys)
-	}
-	if err != nil {
+	if err := s.makeRoom(ctx, keys); err != nil {
 		return nil, err
 	}
 	if err := s.store.writeTable(ctx, table{key.ID: key}); err != nil {

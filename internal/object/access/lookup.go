@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/base/stall"
 )
 
 // MaxRevocationDelay is the longest time that a server accepts a key after its
@@ -26,24 +27,10 @@ const (
 // snapshot is the immutable state of the cache after one refresh attempt.
 type snapshot struct {
 	keys       table
-	readAt     clockReading  // start of the last successful attempt
+	readAt     stall.Instant // start of the last successful attempt
 	attempt    uint64        // sequence number of the last attempt
 	err        error         // of the last attempt
 	superseded chan struct{} // closed when the next snapshot is published
-}
-
-// clockReading is one instant by two clocks.
-type clockReading struct {
-	monitor time.Duration // of the stall.Monitor, which includes a freeze once a peer has revealed it
-	wall    time.Time     // which includes a suspension of the machine at once
-}
-
-func (s *KeyStore) readClocks() clockReading {
-	return clockReading{monitor: s.stalls.Now(), wall: time.Now().Round(0)}
-}
-
-func (s *snapshot) getAge(now clockReading) time.Duration {
-	return max(now.monitor-s.readAt.monitor, now.wall.Sub(s.readAt.wall))
 }
 
 // LookupKey returns the key with the given ID, ErrUnknownKey, or ErrUnavailable.
@@ -68,11 +55,11 @@ func (s *KeyStore) HasExpired(expiry time.Time) bool {
 }
 
 func (s *KeyStore) lookUpStoredKey(ctx context.Context, id string) (*Key, error) {
-	arrival, lastEarlierAttempt := s.readClocks(), s.attemptCount.Load()
+	arrival, lastEarlierAttempt := s.stalls.ReadInstant(), s.attemptCount.Load()
 	for {
 		current := s.snapshot.Load()
 		key, found := current.keys[id]
-		age, isAfterArrival := current.getAge(arrival), current.attempt > lastEarlierAttempt
+		age, isAfterArrival := arrival.Sub(current.readAt), current.attempt > lastEarlierAttempt
 		isMonitor := key != nil && key.Role == Monitor
 		switch {
 		case key != nil && age < MaxRevocationDelay:
@@ -94,7 +81,7 @@ func (s *KeyStore) lookUpStoredKey(ctx context.Context, id string) (*Key, error)
 		s.requestRefresh()
 		var monitorDeadline <-chan time.Time
 		if isMonitor {
-			monitorDeadline = time.After(monitorTimeout - (s.stalls.Now() - arrival.monitor))
+			monitorDeadline = time.After(monitorTimeout - s.stalls.ReadInstant().Sub(arrival))
 		}
 		select {
 		case <-current.superseded:
@@ -112,7 +99,7 @@ func (s *KeyStore) lookUpStoredKey(ctx context.Context, id string) (*Key, error)
 func (s *KeyStore) mayBeStored(id string, current *snapshot) bool {
 	// The IDs of a retired cluster secret fail verifyID. They were issued before this process
 	// started without that secret, so its first successful read returns all of them.
-	if current.readAt.wall.IsZero() {
+	if current.readAt.IsZero() {
 		return hasIDSyntax(id) || s.roots[id] != nil
 	}
 	return s.store.keyring.verifyID(id)
@@ -153,7 +140,7 @@ func (s *KeyStore) serveRefreshRequests(ctx context.Context) {
 }
 
 func (s *KeyStore) readSnapshot(ctx context.Context, previous *snapshot) *snapshot {
-	next := &snapshot{readAt: s.readClocks(), attempt: s.attemptCount.Add(1), superseded: make(chan struct{})}
+	next := &snapshot{readAt: s.stalls.ReadInstant(), attempt: s.attemptCount.Add(1), superseded: make(chan struct{})}
 	if next.keys, next.err = s.store.readTable(ctx); next.err != nil {
 		next.keys, next.readAt = previous.keys, previous.readAt
 		if previous.err == nil && ctx.Err() == nil {

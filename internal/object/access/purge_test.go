@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/api/admin"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/object/access"
 	"skerry/internal/testutil/testnode"
@@ -95,5 +96,45 @@ func TestPurgeKeepsTheRevocationOfARootKey(t *testing.T) {
 		retireRootKey(t, cluster, 0, 1, 2, 3)
 		require.NoError(t, cluster.Nodes[0].Keys.PurgeRevokedIDs(t.Context()))
 		requireRevoked(t, cluster, &access.Key{ID: testnode.AccessKey})
+	})
+}
+
+func TestExpiredKeysMakeRoomForNewOnes(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, cluster *testnode.Cluster, permanent *access.Key) {
+		node := cluster.Nodes[0]
+		lasting, err := node.Keys.CreateKey(t.Context(), access.CreateRequest{Role: access.ReadOnly, Expires: time.Now().Add(time.Hour)})
+		require.NoError(t, err)
+		require.NoError(t, node.Keys.AddKeys(t.Context(), 9, 100<<10, time.Now().Add(time.Minute)))
+		created, err := node.Admin.CreateKey(t.Context(), admin.KeyRequest{Role: "read-only"})
+		require.NoError(t, err)
+		assert.Contains(t, created.Warning, "88% full")
+		require.NoError(t, node.Keys.AddKeys(t.Context(), 2, 100<<10, time.Now().Add(time.Minute)))
+		_, err = node.Keys.CreateKey(t.Context(), readOnlyRequest)
+		require.ErrorContains(t, err, "the key table is full")
+
+		time.Sleep(time.Minute + 10*time.Second)
+		created, err = node.Admin.CreateKey(t.Context(), admin.KeyRequest{Role: "read-only"})
+		require.NoError(t, err)
+		assert.Empty(t, created.Warning)
+		requireLookupResult(t, cluster, permanent, nil)
+		requireLookupResult(t, cluster, lasting, nil)
+	})
+}
+
+func TestOneKeyPerJobKeepsTheTableSmall(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, cluster *testnode.Cluster, _ *access.Key) {
+		keys := cluster.Nodes[0].Keys
+		for range 12 {
+			require.NoError(t, keys.AddKeys(t.Context(), 1000, 400, time.Now().Add(time.Second)))
+			time.Sleep(10 * time.Second)
+			_, err := keys.CreateKey(t.Context(), readOnlyRequest)
+			require.NoError(t, err)
+			entryCount, err := keys.CountTableEntries(t.Context())
+			require.NoError(t, err)
+			assert.Less(t, entryCount, 4200)
+		}
+		listed, err := keys.ListKeys(t.Context())
+		require.NoError(t, err)
+		assert.Len(t, listed, 14, "the root key and the permanent keys")
 	})
 }

@@ -47,17 +47,23 @@ func (t table) keepRevocations(previous table) {
 	}
 }
 
+// selectValidKeys returns the keys that are not revoked.
+func (t table) selectValidKeys() table {
+	validKeys := maps.Clone(t)
+	maps.DeleteFunc(validKeys, func(_ string, key *Key) bool { return key == nil })
+	return validKeys
+}
+
 var errTooManyRevokedIDs = fmt.Errorf("%w: with the IDs of revoked keys, the key table would exceed %d bytes", ErrInvalidKey, maxTableBytes)
 
 // checkSize returns ErrInvalidKey if t exceeds maxValidKeyBytes, and errTooManyRevokedIDs if it exceeds maxTableBytes.
 func (t table) checkSize() error {
-	validKeys := maps.Clone(t)
-	maps.DeleteFunc(validKeys, func(_ string, key *Key) bool { return key == nil })
+	validKeys := t.selectValidKeys()
 	encodedKeys, keysErr := validKeys.encode()
 	encodedTable, tableErr := t.encode()
 	switch {
 	case len(encodedKeys) > maxValidKeyBytes:
-		return fmt.Errorf("%w: the key table would exceed %d bytes; revoke unused keys", ErrInvalidKey, maxValidKeyBytes)
+		return fmt.Errorf("%w: the key table is full: %d keys would exceed its limit of %d bytes; revoke unused keys", ErrInvalidKey, len(validKeys), maxValidKeyBytes)
 	case len(encodedTable) > maxTableBytes:
 		return errTooManyRevokedIDs
 	default:
