@@ -19,7 +19,7 @@ import (
 func (n *Node) NewHTTPHandler(cluster *config.Config, logger *slog.Logger) http.Handler {
 	internalRoutes := http.NewServeMux()
 	handler := s3api.NewHandler(s3api.Options{
-		Buckets: n.Buckets, Objects: n.Objects, Uploads: n.Uploads, LifecycleRules: n.LifecycleRules,
+		Buckets: n.Buckets, Objects: n.Objects, Uploads: n.Uploads, Configurations: n.Configurations,
 		Keys: n.Keys, Region: cluster.S3.Region, Domains: cluster.S3.Domains, Encryption: n.Admin,
 		IsServerHost: n.isServerHost,
 		Admission:    n.Admission, Internal: n.Audit.WrapHandler(internalRoutes), Audit: n.Audit, Observe: n.observeRequest, Logger: logger,

@@ -42,10 +42,10 @@ import (
 	"skerry/internal/object"
 	"skerry/internal/object/access"
 	"skerry/internal/object/bucket"
+	"skerry/internal/object/bucketconfig"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/multipart"
 	"skerry/internal/object/reference"
-	"skerry/internal/object/rulecache"
 	"skerry/internal/storage/blockingfs"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/localdisk"
@@ -117,7 +117,7 @@ type Node struct {
 	Metrics       *metrics.Recorder
 	Traffic       *traffic.History
 
-	LifecycleRules *rulecache.Cache
+	Configurations *bucketconfig.Cache
 
 	// Gate holds the cluster's active format version, which Upgrade raises.
 	Gate    *format.Gate
@@ -337,6 +337,7 @@ func (n *Node) Close() {
 	n.Expiry.Close()
 	n.Audit.Close()
 	n.Keys.Close()
+	n.Configurations.Close()
 	n.Disks.Close()
 	n.Mover.Close()
 	n.Healer.Close()

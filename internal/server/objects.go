@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -9,18 +10,18 @@ import (
 	"skerry/internal/maintenance/quota"
 	"skerry/internal/object"
 	"skerry/internal/object/bucket"
+	"skerry/internal/object/bucketconfig"
 	"skerry/internal/object/multipart"
 	"skerry/internal/object/reference"
-	"skerry/internal/object/rulecache"
 )
 
 // createObjectLayer builds the S3 semantics on n.Records and n.Extents.
 func (n *Node) createObjectLayer(logger *slog.Logger) {
 	n.Quotas = quota.NewEnforcer(n.Transport, n.Sets)
 	n.Buckets = bucket.NewCatalog(bucket.Options{
-		Layout: n.Layout, LayoutRecord: n.LayoutRecord, Records: n.Records, Gate: n.Gate, Logger: logger,
+		Layout: n.Layout, LayoutRecord: n.LayoutRecord, Records: n.Records, Gate: n.Gate, GetVersions: n.Upgrade.GetVersions, Logger: logger,
 	})
-	n.LifecycleRules = rulecache.New(n.Transport, n.Buckets)
+	n.Configurations = bucketconfig.NewCache(n.Transport, n.Buckets)
 	writer := reference.NewWriter(reference.Options{Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets})
 	n.Objects = object.NewStore(object.Options{
 		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, Writer: writer, Gate: n.Gate, AdmitWrite: n.Quotas.AdmitWrite,
@@ -32,10 +33,11 @@ func (n *Node) createObjectLayer(logger *slog.Logger) {
 }
 
 func (n *Node) listLifecycleRevisions(ctx context.Context) (map[string]string, error) {
-	return n.Buckets.ListConfigurations(ctx, recordname.KindLifecycle)
+	return n.Configurations.ListRevisions(ctx, recordname.KindLifecycle)
 }
 
+// expireUploads also removes what else deleted buckets have left in set.
 func (n *Node) expireUploads(ctx context.Context, set int, maxIdle time.Duration) (expiredCount int, err error) {
 	stats, err := n.Uploads.ExpireUploads(ctx, set, maxIdle)
-	return stats.ExpiredCount, err
+	return stats.ExpiredCount, cmp.Or(err, n.Buckets.RemoveDeletedBuckets(ctx, set))
 }

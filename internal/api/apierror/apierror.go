@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 
-	"skerry/internal/api/cors"
 	"skerry/internal/api/httpserver"
 	"skerry/internal/api/s3xml"
 	"skerry/internal/api/sigv4"
@@ -19,6 +18,7 @@ import (
 	"skerry/internal/kv/sendtime"
 	"skerry/internal/maintenance/quota"
 	"skerry/internal/object/access"
+	"skerry/internal/object/cors"
 	"skerry/internal/object/lifecycle"
 	"skerry/internal/object/s3error"
 	"skerry/internal/storage/disk"

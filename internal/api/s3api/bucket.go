@@ -107,7 +107,7 @@ func (r *request) deleteBucket() error {
 	if err := r.buckets.DeleteBucket(r.ctx, r.bucket); err != nil {
 		return err
 	}
-	r.options.LifecycleRules.AnnounceChange(r.ctx, r.bucket)
+	r.options.Configurations.AnnounceChange(r.ctx, r.bucket)
 	r.uploads.CleanUpBucket(r.ctx, r.bucket)
 	return r.writeEmpty(http.StatusNoContent, nil)
 }

@@ -7,10 +7,10 @@ import (
 	"net/http"
 
 	"skerry/internal/api/apierror"
-	"skerry/internal/api/cors"
 	"skerry/internal/api/s3xml"
 	"skerry/internal/format/recordname"
 	"skerry/internal/object/bucket"
+	"skerry/internal/object/cors"
 	"skerry/internal/object/lifecycle"
 )
 
@@ -64,6 +64,12 @@ func (c bucketConfiguration[Document]) writeDocument(r *request, data []byte) er
 		return err
 	}
 	return writeXML(r, c.rootName, document)
+}
+
+// storeDocument replaces the document of the request's bucket. nil deletes it.
+func (c bucketConfiguration[Document]) storeDocument(r *request, data []byte) error {
+	defer r.options.Configurations.AnnounceChange(r.ctx, r.bucket) // A write that fails may have been applied too.
+	return r.buckets.SetBucketConfiguration(r.ctx, r.bucket, c.kind, data)
 }
 
 // readBoundedXML returns a body that is safe to pass to package strictxml.

@@ -23,7 +23,7 @@ func TestSelfCopyWithoutTagPermissionsKeepsConcurrentTags(t *testing.T) {
 		key, err := node.Keys.CreateKey(f.Ctx, access.CreateRequest{Role: access.ReadWrite, Policy: parsed})
 		require.NoError(f, err)
 		client := &fixture{t: f, address: "storage.test", signer: sigv4.NewSigner(key.ID, string(key.Secret), sigv4.DefaultRegion)}
-		handler := s3api.NewHandler(s3api.Options{Objects: node.Objects, Keys: node.Keys, LifecycleRules: node.LifecycleRules})
+		handler := s3api.NewHandler(s3api.Options{Objects: node.Objects, Keys: node.Keys, Configurations: node.Configurations})
 		copyOntoSource := func() error {
 			const path = "/" + testobject.Bucket + "/key"
 			handler.ServeHTTP(httptest.NewRecorder(), client.buildRequest("PUT "+path, "", "x-amz-copy-source: "+path, "x-amz-metadata-directive: REPLACE", "Content-Type: copied"))

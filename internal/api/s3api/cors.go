@@ -1,20 +1,11 @@
 package s3api
 
 import (
-	"context"
-	"errors"
 	"net/http"
 	"strings"
-	"time"
 
 	"skerry/internal/api/apierror"
-	"skerry/internal/api/cors"
-	"skerry/internal/object/s3error"
-)
-
-const (
-	// corsLookupTimeout bounds the delay of a request while the set of its bucket's rules has no quorum.
-	corsLookupTimeout = 3 * time.Second
+	"skerry/internal/object/cors"
 )
 
 func (r *request) getCORSRules() error {
@@ -30,11 +21,11 @@ func (r *request) putCORSRules() error {
 	if err != nil {
 		return err
 	}
-	return r.writeEmpty(http.StatusOK, r.buckets.SetBucketConfiguration(r.ctx, r.bucket, corsConfiguration.kind, data))
+	return r.writeEmpty(http.StatusOK, corsConfiguration.storeDocument(r, data))
 }
 
 func (r *request) deleteCORSRules() error {
-	return r.writeEmpty(http.StatusNoContent, r.buckets.SetBucketConfiguration(r.ctx, r.bucket, corsConfiguration.kind, nil))
+	return r.writeEmpty(http.StatusNoContent, corsConfiguration.storeDocument(r, nil))
 }
 
 // servePreflight answers the unsigned OPTIONS request with which a browser asks for permission.
@@ -66,20 +57,14 @@ func (r *request) prepareCORSHeaders() {
 
 // applyCORSRules sets r.corsHeaders if a rule of the bucket allows crossOrigin.
 func (r *request) applyCORSRules(crossOrigin cors.Request) error {
-	ctx, cancel := context.WithTimeout(r.ctx, corsLookupTimeout)
-	defer cancel()
-	ctx, err := r.ticket.AdmitAnonymous(ctx)
+	ctx, err := r.ticket.AdmitAnonymous(r.ctx)
 	if err != nil {
 		return err
 	}
 	defer r.ticket.Release()
-	rules, err := corsConfiguration.loadDocument(ctx, r.buckets, r.bucket)
-	if errors.Is(err, s3error.ErrNoSuchBucket) {
-		return nil // An anonymous client must not learn which buckets exist.
+	configuration, err := r.options.Configurations.GetConfiguration(ctx, r.bucket)
+	if configuration.CORS != nil {
+		r.corsHeaders = configuration.CORS.BuildHeaders(crossOrigin)
 	}
-	if rules == nil {
-		return err
-	}
-	r.corsHeaders = rules.BuildHeaders(crossOrigin)
-	return nil
+	return err
 }

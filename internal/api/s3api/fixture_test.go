@@ -40,7 +40,7 @@ func newFixture(t testing.TB, options s3api.Options) *fixture {
 	options.Objects, options.Keys = cluster.Nodes[0].Objects, cluster.Nodes[0].Keys
 	options.Buckets = cluster.Nodes[0].Buckets
 	options.Uploads = cluster.Nodes[0].Uploads
-	options.LifecycleRules = cluster.Nodes[0].LifecycleRules
+	options.Configurations = cluster.Nodes[0].Configurations
 	options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	f := &fixture{t: t, cluster: cluster, handler: s3api.NewHandler(options)}
 	f.address = testhttp.StartServer(t, httpserver.Options{Handler: f.handler, Stalls: cluster.Nodes[0].Transport.Clock().Stalls()})

@@ -18,18 +18,17 @@ import (
 	"skerry/internal/object"
 	"skerry/internal/object/access"
 	"skerry/internal/object/bucket"
+	"skerry/internal/object/bucketconfig"
 	"skerry/internal/object/multipart"
-	"skerry/internal/object/rulecache"
 )
 
 // Options configures NewHandler.
 type Options struct {
-	Buckets *bucket.Catalog
-	Objects *object.Store
-	Uploads *multipart.Coordinator
-	Keys    *access.KeyStore
-	// LifecycleRules supplies the headers that announce an expiry.
-	LifecycleRules *rulecache.Cache
+	Buckets        *bucket.Catalog
+	Objects        *object.Store
+	Uploads        *multipart.Coordinator
+	Keys           *access.KeyStore
+	Configurations *bucketconfig.Cache
 	// Region is reported as the location of every bucket. "" means us-east-1.
 	Region string
 	// Domains enables virtual-host addressing for the hosts BUCKET.DOMAIN.

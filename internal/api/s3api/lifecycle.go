@@ -58,36 +58,31 @@ func (r *request) putLifecycleRules() error {
 	default:
 		return fmt.Errorf("%w: %s is %q, expected %s or %s", s3error.ErrInvalidArgument, minimumSizeHeader, minimumSize, defaultMinimumSize, varyingMinimumSize)
 	}
-	return r.writeEmpty(http.StatusOK, r.storeLifecycleRules(data))
+	return r.writeEmpty(http.StatusOK, lifecycleConfiguration.storeDocument(r, data))
 }
 
 func (r *request) deleteLifecycleRules() error {
-	return r.writeEmpty(http.StatusNoContent, r.storeLifecycleRules(nil))
-}
-
-func (r *request) storeLifecycleRules(data []byte) error {
-	defer r.options.LifecycleRules.AnnounceChange(r.ctx, r.bucket) // A write that fails may have been applied too.
-	return r.buckets.SetBucketConfiguration(r.ctx, r.bucket, lifecycleConfiguration.kind, data)
+	return r.writeEmpty(http.StatusNoContent, lifecycleConfiguration.storeDocument(r, nil))
 }
 
 // setExpirationHeader announces the deletion of the request's object.
 func (r *request) setExpirationHeader(info *codec.Info) {
-	rules := r.options.LifecycleRules.GetRules(r.ctx, r.bucket)
-	if rules == nil {
+	configuration := r.options.Configurations.GetAdvisoryConfiguration(r.ctx, r.bucket)
+	if configuration.Lifecycle == nil {
 		return
 	}
-	if expiry := rules.FindObjectExpiry(lifecycle.NewObject(r.key, info)); expiry.IsScheduled() && !r.isAuthorRevoked(rules.Author) {
+	if expiry := configuration.Lifecycle.FindObjectExpiry(lifecycle.NewObject(r.key, info)); expiry.IsScheduled() && !r.isAuthorRevoked(configuration.LifecycleAuthor) {
 		r.setHeader("X-Amz-Expiration", `expiry-date="`+formatHTTPTime(expiry.Time)+`", rule-id="`+url.PathEscape(expiry.RuleID)+`"`)
 	}
 }
 
 // setAbortHeaders announces the abort of the request's multipart upload.
 func (r *request) setAbortHeaders(initiated time.Time) {
-	rules := r.options.LifecycleRules.GetRules(r.ctx, r.bucket)
-	if rules == nil {
+	configuration := r.options.Configurations.GetAdvisoryConfiguration(r.ctx, r.bucket)
+	if configuration.Lifecycle == nil {
 		return
 	}
-	if expiry := rules.FindUploadExpiry(r.key, initiated); expiry.IsScheduled() && !r.isAuthorRevoked(rules.Author) {
+	if expiry := configuration.Lifecycle.FindUploadExpiry(r.key, initiated); expiry.IsScheduled() && !r.isAuthorRevoked(configuration.LifecycleAuthor) {
 		r.setHeader("X-Amz-Abort-Date", formatHTTPTime(expiry.Time))
 		r.setHeader("X-Amz-Abort-Rule-Id", url.PathEscape(expiry.RuleID))
 	}

@@ -40,7 +40,8 @@ func TestResponsesAnnounceAnExpiry(t *testing.T) {
 	}
 	f.putObject("kept", "data")
 	f.sendRequest("PUT /bucket?lifecycle", document).expectStatus("200")
-	require.Eventually(t, func() bool { return f.cluster.Nodes[0].LifecycleRules.GetRules(t.Context(), "bucket") != nil }, time.Minute, time.Millisecond)
+	_, err := f.cluster.Nodes[0].Configurations.GetConfiguration(t.Context(), "bucket") // The headers would not wait for a slow read.
+	require.NoError(t, err)
 
 	creation := f.sendRequest("POST /bucket/tmp/parts?uploads", "")
 	upload := "/bucket/tmp/parts?uploadId=" + creation.findText("UploadId")

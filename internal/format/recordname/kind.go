@@ -16,6 +16,8 @@ const (
 	KindCORS      Kind = 'C'
 	KindLifecycle Kind = 'L'
 	KindQuota     Kind = 'Q'
+	// KindDeletedBucket needs format.Version5.
+	KindDeletedBucket Kind = 'Z'
 
 	KindLayout     Kind = 'T'
 	KindKeyTable   Kind = 'K'
@@ -73,6 +75,8 @@ var kindTable = [256]Properties{
 	KindCORS:      {Description: "CORS rules of bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForAllWrites, IsDiscardedWithBucket: true},
 	KindLifecycle: {Description: "lifecycle rules of bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForAllWrites, IsDiscardedWithBucket: true},
 	KindQuota:     {Description: "quota of bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForAllWrites},
+
+	KindDeletedBucket: {Description: "last deletion of bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForAllWrites},
 
 	KindLayout:     {Description: "cluster layout", Fields: NoFields, Reserve: ReserveForAllWrites},
 	KindKeyTable:   {Description: "access key table", Fields: NoFields, Reserve: ReserveForAllWrites},

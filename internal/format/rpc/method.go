@@ -128,9 +128,10 @@ const (
 	ListQuotaLedgers Method = 162
 )
 
-// Lifecycle rules, in package object/rulecache.
+// Bucket configurations, in package object/bucketconfig.
 const (
-	InvalidateRules Method = 165
+	InvalidateConfiguration Method = 165
+	PollConfigurations      Method = 166
 )
 
 // FirstTestMethod and the numbers above it are reserved for test programs.

@@ -191,7 +191,7 @@ func TestBucketDeletionByAnOutdatedServerCoversNewSets(t *testing.T) {
 		node := f.Nodes[0]
 		outdated := buckets.NewCatalog(buckets.Options{
 			Layout: topology.NewTracker(node.Layout.Current()), LayoutRecord: node.LayoutRecord,
-			Records: node.Records, Logger: slog.New(slog.DiscardHandler),
+			Records: node.Records, Gate: node.Gate, Logger: slog.New(slog.DiscardHandler),
 		})
 		f.AddServers(serverCount, 1)
 		f.WaitUntilSettled()

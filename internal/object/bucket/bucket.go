@@ -94,7 +94,15 @@ func (c *Catalog) CreateBucket(ctx context.Context, name string, tags ...codec.P
 		if !errors.Is(err, s3error.ErrNoSuchBucket) {
 			return err
 		}
+		if bucket.Epoch == 0 {
+			if err := c.readLastEpoch(ctx, name, &bucket); err != nil {
+				return err
+			}
+		}
 		if err := c.checkReplacement(ctx, name, &bucket); err != nil {
+			return err
+		}
+		if err := c.removeDocuments(ctx, name, bucket.Epoch); err != nil {
 			return err
 		}
 		identity := codec.BucketIdentity{Generation: bucket.Epoch + 1, Created: c.records.GetSetTime(c.locateBucket(name).Set)}
@@ -159,7 +167,13 @@ func (c *Catalog) finishDeletion(ctx context.Context, name string, bucket codec.
 	}
 	if err == nil {
 		bucket.EncodedTags = nil
-		return c.changeBucketState(ctx, name, &bucket, codec.BucketDeleted)
+		if err := c.changeBucketState(ctx, name, &bucket, codec.BucketDeleted); err != nil {
+			return err
+		}
+		ctx, cancel := recordio.NewCleanupContext(ctx)
+		defer cancel()
+		_ = c.removeDeletedBucket(ctx, name, bucket) // RemoveDeletedBuckets repeats it.
+		return nil
 	}
 	ctx, cancel := recordio.NewCleanupContext(ctx)
 	defer cancel()

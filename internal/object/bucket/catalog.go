@@ -19,7 +19,9 @@ type Options struct {
 	LayoutRecord topology.Updater
 	Records      *kv.Store
 	Gate         *format.Gate
-	Logger       *slog.Logger
+	// GetVersions, if set, returns the format versions of this server.
+	GetVersions func() format.Versions
+	Logger      *slog.Logger
 }
 
 // Catalog reads and changes the cluster's buckets. It has no state and no background goroutines.
@@ -28,12 +30,14 @@ type Catalog struct {
 	layoutRecord topology.Updater
 	records      *kv.Store
 	gate         *format.Gate
+	getVersions  func() format.Versions
 	logger       *slog.Logger
 }
 
 // NewCatalog returns a Catalog that is safe for concurrent use.
 func NewCatalog(options Options) *Catalog {
 	return &Catalog{
-		layout: options.Layout, layoutRecord: options.LayoutRecord, records: options.Records, gate: options.Gate, logger: options.Logger,
+		layout: options.Layout, layoutRecord: options.LayoutRecord, records: options.Records, gate: options.Gate,
+		getVersions: options.GetVersions, logger: options.Logger,
 	}
 }

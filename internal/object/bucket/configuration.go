@@ -1,8 +1,10 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"skerry/internal/format/recordname"
@@ -12,6 +14,12 @@ import (
 	"skerry/internal/object/internal/recordio"
 	"skerry/internal/object/s3error"
 )
+
+// DocumentKinds are the records that hold a document of one generation of a bucket.
+var DocumentKinds = [...]recordname.Kind{recordname.KindCORS, recordname.KindLifecycle}
+
+// Documents has one record for each of DocumentKinds.
+type Documents [len(DocumentKinds)]codec.ConfigurationRecord
 
 func (c *Catalog) locateConfiguration(bucket string, kind recordname.Kind) record.Key {
 	return record.Key{Set: c.locateBucket(bucket).Set, Name: recordname.FormatBucketRecord(kind, bucket)}
@@ -23,15 +31,58 @@ func (c *Catalog) readConfiguration(ctx context.Context, bucket string, kind rec
 	if !codec.HasBucketSyntax(bucket) {
 		return stored, 0, s3error.ErrNoSuchBucket
 	}
-	value, err := c.records.Get(ctx, c.locateConfiguration(bucket, kind), true)
-	if err == nil {
-		stored, err = codec.DecodeConfiguration(kind, value)
-	}
-	if err != nil && !errors.Is(err, record.ErrNotFound) {
+	if stored, err = c.readDocumentRecord(ctx, bucket, kind); err != nil {
 		return stored, 0, err
 	}
 	current, err := c.readBucket(ctx, bucket)
 	return stored, current.Generation, err
+}
+
+// readDocumentRecord returns the zero value for an absent record.
+func (c *Catalog) readDocumentRecord(ctx context.Context, bucket string, kind recordname.Kind) (codec.ConfigurationRecord, error) {
+	value, err := c.records.Get(ctx, c.locateConfiguration(bucket, kind), true)
+	if errors.Is(err, record.ErrNotFound) {
+		return codec.ConfigurationRecord{}, nil
+	}
+	if err != nil {
+		return codec.ConfigurationRecord{}, err
+	}
+	return codec.DecodeConfiguration(kind, value)
+}
+
+// ReadDocuments returns the records of bucket, which need not exist. The Document of an earlier bucket's record is nil.
+func (c *Catalog) ReadDocuments(ctx context.Context, bucket string) (documents Documents, err error) {
+	err = cmp.Or(recordio.RunConcurrently(len(documents), func(index int) (err error) {
+		documents[index], err = c.readDocumentRecord(ctx, bucket, DocumentKinds[index])
+		return err
+	})...)
+	if err != nil || !slices.ContainsFunc(documents[:], func(stored codec.ConfigurationRecord) bool { return stored.Revision != "" }) {
+		return documents, err
+	}
+	current, err := c.readBucketRecord(ctx, c.locateBucket(bucket))
+	for index, stored := range documents {
+		if current.State == codec.BucketDeleted || stored.Generation != current.Generation {
+			documents[index].Document = nil
+		}
+	}
+	return documents, err
+}
+
+// removeDocuments deletes the records of the buckets that were created up to epoch. It precedes the next
+// creation, so that a document whose revision is unchanged cannot have become that of an earlier bucket.
+func (c *Catalog) removeDocuments(ctx context.Context, bucket string, epoch uint64) error {
+	if epoch == 0 {
+		return nil
+	}
+	return cmp.Or(recordio.RunConcurrently(len(DocumentKinds), func(index int) error {
+		return recordio.RetryOnConflict(ctx, func() error {
+			stored, err := c.readDocumentRecord(ctx, bucket, DocumentKinds[index])
+			if err != nil || stored.Revision == "" || stored.Generation > epoch {
+				return err
+			}
+			return recordio.WriteIfRevision(ctx, c.records, c.locateConfiguration(bucket, DocumentKinds[index]), stored.Revision, record.Write{Delete: true})
+		})
+	})...)
 }
 
 // GetBucketConfiguration returns a bucket's read-only document of kind, or nil if it has none.

@@ -18,3 +18,10 @@ func (c *Catalog) BeginDeletion(ctx context.Context, name string) (finish func()
 	}
 	return func() error { return c.finishDeletion(ctx, name, bucket) }, err
 }
+
+// BeginCreation runs the creation of a bucket without a record until it has chosen its epoch. finish runs the rest.
+func (c *Catalog) BeginCreation(ctx context.Context, name string) (finish func() error, err error) {
+	var bucket codec.BucketRecord
+	err = c.readLastEpoch(ctx, name, &bucket)
+	return func() error { return c.activateBucket(ctx, name, bucket) }, err
+}

@@ -34,7 +34,7 @@ func (i BucketIdentity) GetRecreationTime() time.Time {
 }
 
 // BucketRecord is a bucket's main record, or the copy of it in a scope record.
-// Neither is ever deleted, so the epochs of a name only increase.
+// The epochs of a name only increase.
 type BucketRecord struct {
 	BucketIdentity
 	State         BucketState

@@ -117,6 +117,22 @@ var mutations = []mutation{
 		original: "case !scope.IsOpen:", replacement: "case !scope.IsKnown:", test: "kv:TestDelayedWriteOfAHolderDoesNotEnterADeletedBucket",
 	},
 	{
+		name: "bucket-placeholder", directory: "object/bucket", function: "readLastEpoch",
+		original: `bucket.Revision == ""`, replacement: "false", test: "object/bucket:TestPausedCreationReusesNoEpoch",
+	},
+	{
+		name: "epoch-of-a-removed-bucket", directory: "object/bucket", function: "removeDeletedBucket",
+		original: "last.Epoch < deleted.Epoch", replacement: "last.Epoch == 0", test: "object/bucket:TestDeletedBucketLeavesNothingToListAndKeepsItsEpoch",
+	},
+	{
+		name: "documents-of-an-earlier-bucket", directory: "object/bucket", function: "removeDocuments",
+		replacement: "return nil", test: "object/bucketconfig:TestRecreatedBucketLosesTheCachedConfiguration",
+	},
+	{
+		name: "age-of-configuration-revisions", directory: "object/bucketconfig", function: "findConfiguration",
+		original: "min(age, tableAge)", replacement: "0", test: "object/bucketconfig:TestOutageOfAnotherSetFailsNoLookup",
+	},
+	{
 		name: "listing-of-unmarked-revisions", directory: "kv/client", function: "needsHolder",
 		original: "!key.Candidates[0].IsMarked()", replacement: "false", violations: "linearizability",
 	},
