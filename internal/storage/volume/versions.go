@@ -28,17 +28,25 @@ func ReadVersions(fs vfs.FS, directory string) (format.Versions, error) {
 }
 
 // RaiseClosedDisk is Volume.RaiseVersions for a disk that no process has open. It needs no master key.
-func RaiseClosedDisk(fs vfs.FS, directory string, minimum format.Versions) error {
+func RaiseClosedDisk(fs vfs.FS, directory string, minimum format.Versions) (err error) {
 	lock, err := fs.Lock(fs.PathJoin(directory, lockFile))
 	if err != nil {
 		return fmt.Errorf("lock directory=%q: %w", directory, err)
 	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
 	stored, err := readIdentityContent(fs, directory)
-	if err == nil {
-		stored.versions = stored.versions.Merge(minimum)
-		err = replaceIdentityFile(fs, directory, identityFile, stored.encode())
+	if err != nil {
+		return err
 	}
-	return errors.Join(err, lock.Close())
+	stored.versions = stored.versions.Merge(minimum)
+	if err := replaceIdentityFile(fs, directory, identityFile, stored.encode()); !device.IsOutOfSpace(err) {
+		return err
+	}
+	// The next start needs the rest of the ballast.
+	if err := truncateBallast(fs, fs.PathJoin(directory, ballastFile), startBallastSize*7/8); err != nil {
+		return err
+	}
+	return replaceIdentityFile(fs, directory, identityFile, stored.encode())
 }
 
 // FormatVersion returns the newest version whose encodings may be written to this disk. It can rise

@@ -1,6 +1,7 @@
 package volume_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/volume"
+	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testdisk"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -50,6 +52,22 @@ func TestMigrationResumesAfterAPowerLossAtAnyCall(t *testing.T) {
 		}
 		require.ErrorContains(t, volume.RaiseClosedDisk(f.Memory, f.Options.Directory, migrated), "lock directory", "the disk is open")
 	})
+}
+
+func TestMigrationOfAFullDiskTakesSpaceFromItsBallast(t *testing.T) {
+	fs := faultfs.NewLimited(vfs.NewMem(), "/disk", 200<<20)
+	require.NoError(t, disk.Format(fs, "/disk", disk.Identity{ClusterID: "test"}, format.Version3))
+	ballast, err := fs.Create("/disk/log/ballast", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = ballast.WriteAt(make([]byte, 2<<20), 0)
+	require.NoError(t, errors.Join(err, ballast.Close()))
+	fs.SetFreeBytes(0)
+
+	migrated := format.Versions{Disk: format.OldestWritable, Cluster: format.OldestWritable}
+	require.NoError(t, volume.RaiseClosedDisk(fs, "/disk", migrated))
+	actual, err := volume.ReadVersions(fs, "/disk")
+	require.NoError(t, err)
+	require.Equal(t, migrated, actual)
 }
 
 func TestPowerLossWhileRaisingVersionsLeavesTheOldOrNewOnes(t *testing.T) {
