@@ -8,12 +8,8 @@ import (
 	"skerry/internal/format/diskset"
 )
 
-// The first byte of an extent list.
-const (
-	// listWithoutCodings is the only list of format.Version1. All its extents have the zero Coding.
-	listWithoutCodings = 2
-	listWithCodings    = 3
-)
+// listWithCodings is the first byte of an extent list.
+const listWithCodings = 3
 
 // AppendExtents appends the encoding of extents: at most 14 bytes for each extent
 // that has the DataID and the Coding of its predecessor.
@@ -29,14 +25,16 @@ func AppendExtents(b []byte, extents []Extent) []byte {
 
 // ReadExtents decodes what AppendExtents wrote. Invalid input, such as an unknown CodeID, fails d.
 func ReadExtents(d *wire.Decoder) []Extent {
-	kind := d.Byte()
-	if kind != listWithoutCodings && kind != listWithCodings {
+	codec := NewListCodec()
+	readExtent := codec.ReadExtent
+	if kind := d.Byte(); kind == listWithoutCodings {
+		readExtent = codec.readVersion1Extent
+	} else if kind != listWithCodings {
 		d.Fail()
 	}
-	codec := ListCodec{hasCodings: kind == listWithCodings}
 	extents := make([]Extent, d.Int(d.Len()/MinEncodedSize))
 	for index := range extents {
-		extents[index] = codec.ReadExtent(d)
+		extents[index] = readExtent(d)
 	}
 	if d.Err() != nil {
 		return nil
@@ -50,31 +48,21 @@ const MinEncodedSize = 10
 // The low bits of an extent's first varint. The size is above them.
 const (
 	repeatsDataID = 1 << iota
-	// A listWithoutCodings lacks the following bits.
 	repeatsCoding
 	startsGroup
+	flagBitCount = iota
 )
 
 // ListCodec encodes or decodes consecutive extents, omitting what repeats.
-type ListCodec struct {
-	hasCodings bool
-	previous   Extent
-}
+type ListCodec struct{ previous Extent }
 
 // NewListCodec returns the codec of the extents in a message.
-func NewListCodec() *ListCodec { return &ListCodec{hasCodings: true} }
-
-func (c *ListCodec) countFlagBits() int {
-	if c.hasCodings {
-		return 3
-	}
-	return 1
-}
+func NewListCodec() *ListCodec { return &ListCodec{} }
 
 // AppendExtent appends the next extent.
 func (c *ListCodec) AppendExtent(b []byte, e Extent) []byte {
 	id := e.ID[:]
-	sizeAndFlags := uint64(e.Size) << c.countFlagBits()
+	sizeAndFlags := uint64(e.Size) << flagBitCount
 	if GetDataID(e.ID) == GetDataID(c.previous.ID) {
 		id = id[len(DataID{}):]
 		sizeAndFlags |= repeatsDataID
@@ -96,14 +84,15 @@ func (c *ListCodec) AppendExtent(b []byte, e Extent) []byte {
 }
 
 // ReadExtent decodes the next extent. Invalid input fails d.
-func (c *ListCodec) ReadExtent(d *wire.Decoder) Extent {
-	sizeAndFlags := d.Uvarint()
+func (c *ListCodec) ReadExtent(d *wire.Decoder) Extent { return c.readFields(d, d.Uvarint()) }
+
+func (c *ListCodec) readFields(d *wire.Decoder, sizeAndFlags uint64) Extent {
 	shape := int(d.Byte())
 	e := Extent{
-		Size:        int64(sizeAndFlags >> c.countFlagBits()),
+		Size:        int64(sizeAndFlags >> flagBitCount),
 		DataShards:  shape/erasure.MaxShards + 1,
 		Rotation:    shape % erasure.MaxShards,
-		StartsGroup: c.hasCodings && sizeAndFlags&startsGroup != 0,
+		StartsGroup: sizeAndFlags&startsGroup != 0,
 		Coding:      c.previous.Coding,
 	}
 	id := e.ID[:]
@@ -111,7 +100,7 @@ func (c *ListCodec) ReadExtent(d *wire.Decoder) Extent {
 		id = id[copy(id, c.previous.ID[:len(DataID{})]):]
 	}
 	copy(id, d.Fixed(len(id)))
-	if c.hasCodings && sizeAndFlags&repeatsCoding == 0 {
+	if sizeAndFlags&repeatsCoding == 0 {
 		e.Coding = readCoding(d)
 	}
 	hasTooFewMembers := e.Members != 0 && e.Members.Count() < e.DataShards
