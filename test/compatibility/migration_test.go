@@ -2,6 +2,7 @@ package compatibility_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -121,6 +122,24 @@ func TestDiskThatIsFormattedBeforeTheMigrationDoesNotReplaceIt(t *testing.T) {
 	runCommand(t, c, "upgrade", "migrate", "--yes")
 	startAllServers(c)
 	verifyHealedDisks(t, c, allBuckets)
+}
+
+func TestMigrationRefusesWhileAnAbsentDiskPreventsTheConfirmationOfEncryption(t *testing.T) {
+	t.Parallel()
+	c := cluster.Initialize(t, cluster.Options{DisksPerServer: 2})
+	editConfig(t, c, fmt.Sprint("initial_format_version: ", format.Newest), "initial_format_version: 3")
+	for _, server := range c.ListServers() {
+		c.WipeDisk(server, 0)
+		c.WipeDisk(server, 1)
+		runCommand(t, c, "disk", "format", "--name", fmt.Sprint("server", server))
+	}
+	editConfig(t, c, "disks: ['server3/", "flash: flash3, disks: ['server3/")
+	mount := unmountDisk(t, c, 3)
+	requireRefusal(t, c, "mount or replace "+c.DiskPath(3, 0), "upgrade", "migrate", "--yes")
+	mount()
+	require.Equal(t, []format.Versions{{Disk: format.Version4, Cluster: format.Version3}}, listDistinctVersions(t, c))
+	runCommand(t, c, "upgrade", "migrate", "--yes")
+	require.Equal(t, migratedVersions, listDistinctVersions(t, c))
 }
 
 func TestMigratedClusterCountsUsageAndConfirmsEncryption(t *testing.T) {

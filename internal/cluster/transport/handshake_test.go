@@ -36,6 +36,25 @@ func (c *testCluster) requireConnectedAfter(delay time.Duration) {
 	}
 }
 
+func TestPeersRefuseEachOtherUntilOneKnowsOfTheMigration(t *testing.T) {
+	runCluster(t, 2, func(t *testing.T, c *testCluster) {
+		older := format.Versions{Disk: format.Version3, Cluster: format.Version3}
+		interrupted := format.Versions{Disk: format.Version4, Cluster: format.Version3}
+		migrated := format.Versions{Disk: format.Version4, Cluster: format.Version4}
+		for versions, expected := range map[[2]format.Versions]error{
+			{older, older}: format.ErrNotMigrated, {older, interrupted}: format.ErrNotMigrated, {older, migrated}: nil, {migrated, older}: nil,
+		} {
+			var hellos [2]*transportpb.Hello
+			for index := range hellos {
+				hellos[index] = c.servers[index].newHello(1)
+				hellos[index].DiskFormat, hellos[index].ClusterFormat = uint32(versions[index].Disk), uint32(versions[index].Cluster)
+			}
+			_, err := c.servers[0].checkHello(hellos[0], hellos[1])
+			assert.ErrorIs(t, err, expected, "versions=%v", versions)
+		}
+	})
+}
+
 func TestHelloNegotiatesVersions(t *testing.T) {
 	runCluster(t, 2, func(t *testing.T, c *testCluster) {
 		checkHello := func(modify func(*transportpb.Hello)) (format.Protocol, error) {

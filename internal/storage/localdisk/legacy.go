@@ -31,8 +31,8 @@ func (s *supervisor) checkMigration() error {
 
 // Migration lists the paths of one stopped server on this machine.
 type Migration struct {
-	// OlderPaths hold a disk that MigrateDisk would change, and CurrentPaths one that it would not.
-	OlderPaths, CurrentPaths []string
+	// OlderPaths hold a disk that MigrateDisk would change.
+	OlderPaths []string
 	// AbsentPaths has the reason for each path without a readable disk of the server.
 	AbsentPaths map[string]error
 }
@@ -47,12 +47,9 @@ func (s Server) PlanMigration(fs vfs.FS) Migration {
 	}
 	for _, path := range s.Paths {
 		versions, err := s.readOwnVersions(fs, path)
-		switch {
-		case err != nil:
+		if err != nil {
 			plan.AbsentPaths[path] = err
-		case versions.Includes(migratedVersions):
-			plan.CurrentPaths = append(plan.CurrentPaths, path)
-		default:
+		} else if !versions.Includes(migratedVersions) {
 			plan.OlderPaths = append(plan.OlderPaths, path)
 		}
 	}

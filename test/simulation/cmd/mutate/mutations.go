@@ -64,6 +64,14 @@ var mutations = []mutation{
 		replacement: "return true", violations: "content",
 	},
 	{
+		name: "migration-before-opening", directory: "storage/localdisk", function: "checkMigration",
+		replacement: "return nil", test: "storage/localdisk:TestDisksStayClosedUntilAPeerShowsTheMigration",
+	},
+	{
+		name: "migration-before-connecting", directory: "cluster/transport", function: "checkHello",
+		original: "< format.OldestWritable", replacement: "< format.Oldest", test: "cluster/transport:TestPeersRefuseEachOtherUntilOneKnowsOfTheMigration",
+	},
+	{
 		name: "sector-padding", directory: "storage/log", function: "NewPaddingEntry",
 		original: "pagecache.RoundUp(shardOffset)", replacement: "shardOffset",
 		test: "storage/disk:TestDestroyedSectorOfAnInterruptedWriteLosesNothingAcknowledged",
