@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"skerry/internal/cluster/transport"
-	"skerry/internal/format"
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/holder"
 	"skerry/internal/kv/intent"
@@ -28,7 +27,6 @@ type Options struct {
 	Transport *transport.Transport
 	Locks     *lock.Manager
 	Replicas  *replica.Registry
-	Gate      *format.Gate
 	// CacheBytes bounds cached locks and data. The default is 512 MiB.
 	CacheBytes int64
 	// ScanBytes is client.Options.ScanBytes.
@@ -54,12 +52,12 @@ func NewStore(options Options) *Store {
 	refusals := sendtime.NewRefusals(options.Transport, stalls)
 	return &Store{
 		Client: client.New(client.Options{
-			Sets: options.Replicas.Sets(), Clock: stalls, Refusals: refusals, Gate: options.Gate,
+			Sets: options.Replicas.Sets(), Clock: stalls, Refusals: refusals,
 			CacheBytes: clientCacheBytes, ScanBytes: options.ScanBytes, TombstoneAge: options.TombstoneAge,
 		}),
 		Refusals: refusals,
 		Intents:  intent.NewRegistry(options.Transport),
-		Holder:   holder.New(options.Transport, options.Locks, options.Replicas, options.Gate, cacheBytes-clientCacheBytes),
+		Holder:   holder.New(options.Transport, options.Locks, options.Replicas, cacheBytes-clientCacheBytes),
 	}
 }
 

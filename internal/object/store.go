@@ -10,7 +10,6 @@ import (
 
 	"skerry/internal/cluster/topology"
 	extentclient "skerry/internal/extent/client"
-	"skerry/internal/format"
 	"skerry/internal/kv"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/bucket"
@@ -25,7 +24,6 @@ type Options struct {
 	Extents *extentclient.Client
 	Buckets *bucket.Catalog
 	Writer  *reference.Writer
-	Gate    *format.Gate
 	// AdmitWrite returns an error if the quota of bucket has no room for size more bytes. They stay reserved until endWrite,
 	// unless confirmWrite fails.
 	AdmitWrite func(ctx context.Context, bucket string, size int64) (confirmWrite func(context.Context) error, endWrite func(), err error)
@@ -38,7 +36,6 @@ type Store struct {
 	extents    *extentclient.Client
 	buckets    *bucket.Catalog
 	writer     *reference.Writer
-	gate       *format.Gate
 	admitWrite func(ctx context.Context, bucket string, size int64) (confirmWrite func(context.Context) error, endWrite func(), err error)
 }
 
@@ -46,7 +43,7 @@ type Store struct {
 func NewStore(options Options) *Store {
 	return &Store{
 		layout: options.Layout, records: options.Records, extents: options.Extents,
-		buckets: options.Buckets, writer: options.Writer, gate: options.Gate, admitWrite: options.AdmitWrite,
+		buckets: options.Buckets, writer: options.Writer, admitWrite: options.AdmitWrite,
 	}
 }
 

@@ -178,7 +178,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 		Config: cluster, Version: options.Version, Transport: n.Transport, Disks: n.Disks, Replicas: n.Replicas,
 		Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, References: n.References, Uploads: n.Uploads,
 		Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
-		Traffic: n.Traffic, Upgrade: n.Upgrade, Gate: n.Gate, Quotas: n.Quotas, Expiry: n.Expiry, Logger: options.Logger,
+		Traffic: n.Traffic, Upgrade: n.Upgrade, Quotas: n.Quotas, Expiry: n.Expiry, Logger: options.Logger,
 	})
 	n.Audit = newAuditLog(options)
 	if options.BeforeStart != nil {
@@ -232,7 +232,7 @@ func (n *Node) createServices(cluster *config.Config, catchUpLimits catchup.Limi
 		UploadExpiry: cluster.Heal.UploadExpiry, TombstoneAge: cluster.Heal.TombstoneAge,
 	}.ApplyDefaults()
 	n.Records = kv.NewStore(kv.Options{
-		Gate: n.Gate, Transport: n.Transport, Locks: n.Locks, Replicas: n.Replicas, CacheBytes: int64(cluster.Memory.ObjectCache),
+		Transport: n.Transport, Locks: n.Locks, Replicas: n.Replicas, CacheBytes: int64(cluster.Memory.ObjectCache),
 		ScanBytes:    int64(cluster.Memory.RequestBuffers),
 		TombstoneAge: healSettings.TombstoneAge,
 	})
@@ -271,7 +271,7 @@ func (n *Node) createExtentServices(memory config.Memory, logger *slog.Logger) {
 		Transport: n.Transport, Sets: sets, Disks: n.Replicas, Reconstructor: n.Reconstructor, CacheBytes: int64(memory.ExtentCache),
 	})
 	n.Extents = extentclient.New(extentclient.Options{
-		Transport: n.Transport, Sets: sets, Locks: n.Locks, Fetcher: n.ExtentFetcher, Gate: n.Gate,
+		Transport: n.Transport, Sets: sets, Locks: n.Locks, Fetcher: n.ExtentFetcher,
 		MemoryBytes: int64(memory.StreamBuffers), Logger: logger,
 	})
 }

@@ -24,10 +24,10 @@ func (n *Node) createObjectLayer(logger *slog.Logger) {
 	n.Configurations = bucketconfig.NewCache(n.Transport, n.Buckets)
 	writer := reference.NewWriter(reference.Options{Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets})
 	n.Objects = object.NewStore(object.Options{
-		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, Writer: writer, Gate: n.Gate, AdmitWrite: n.Quotas.AdmitWrite,
+		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, Writer: writer, AdmitWrite: n.Quotas.AdmitWrite,
 	})
 	n.Uploads = multipart.NewCoordinator(multipart.Options{
-		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, Writer: writer, Objects: n.Objects, Gate: n.Gate, Logger: logger,
+		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, Writer: writer, Objects: n.Objects, Logger: logger,
 	})
 	n.References = reference.NewTracker(writer, n.Uploads.RecoverCompletion)
 }

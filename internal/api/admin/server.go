@@ -18,7 +18,6 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/config"
 	extentclient "skerry/internal/extent/client"
-	"skerry/internal/format"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv"
@@ -63,7 +62,6 @@ type Options struct {
 	Pacer        *pace.Pacer
 	Traffic      *traffic.History
 	Upgrade      *upgrade.VersionTracker
-	Gate         *format.Gate
 	CopySource   *diskcopy.Source
 	Quotas       *quota.Enforcer
 	Expiry       *expiry.Scheduler

@@ -115,8 +115,8 @@ func (s *CommandServer) FinalizeUpgrade(ctx context.Context, request FinalizeReq
 	return s.GetUpgradeStatus(ctx), nil
 }
 
-// listOlderServers returns the names of the connected servers, including removed ones, that do not confirm their support of target.
-func (s *CommandServer) listOlderServers(ctx context.Context, target format.Version) []string {
+// checkRemovedServers refuses while a connected server does not confirm its support of target, because a removed one still serves clients.
+func (s *CommandServer) checkRemovedServers(ctx context.Context, target format.Version) error {
 	servers, failures := runOnServers(ctx, s, func(int) bool { return true }, func(ctx context.Context, server int) (ServerFormats, error) {
 		return callServer[ServerFormats](ctx, s, server, rpc.DescribeFormats, noArguments{})
 	})
@@ -132,12 +132,7 @@ func (s *CommandServer) listOlderServers(ctx context.Context, target format.Vers
 			olderServers = append(olderServers, s.getServerName(stats.Peer)+" (unconfirmed: it is connected, but did not answer)")
 		}
 	}
-	return olderServers
-}
-
-// checkRemovedServers refuses while a removed server that does not support target is connected, because it still serves clients.
-func (s *CommandServer) checkRemovedServers(ctx context.Context, target format.Version) error {
-	if olderServers := s.listOlderServers(ctx, target); len(olderServers) > 0 {
+	if len(olderServers) > 0 {
 		return fmt.Errorf("switch off or upgrade these removed servers first, which do not support format version %d: %s",
 			target, strings.Join(olderServers, ", "))
 	}

@@ -19,7 +19,6 @@ import (
 	"skerry/internal/extent"
 	"skerry/internal/extent/fetch"
 	"skerry/internal/extent/message"
-	"skerry/internal/format"
 	"skerry/internal/kv/lock"
 )
 
@@ -35,8 +34,6 @@ type Options struct {
 	Sets      *quorum.Sets
 	Locks     *lock.Manager
 	Fetcher   *fetch.Fetcher
-	// Gate selects the coding of new extents.
-	Gate *format.Gate
 	// MemoryBytes bounds the gateway's buffers: half for uploads, which wait for
 	// memory, and half for read-ahead, which shrinks. Zero selects 2 GiB.
 	MemoryBytes int64
@@ -52,7 +49,6 @@ type Client struct {
 	geometry  topology.Geometry
 	locks     *lock.Manager
 	logger    *slog.Logger
-	gate      *format.Gate
 	codecs    extent.Codecs
 	unitSize  int // of new extents
 
@@ -85,7 +81,6 @@ func New(options Options) *Client {
 		geometry:       geometry,
 		locks:          options.Locks,
 		logger:         cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		gate:           options.Gate,
 		codecs:         extent.NewCodecs(geometry.DiskCount),
 		unitSize:       extent.DefaultUnitSize,
 		uncopiedWrites: semaphore.NewWeighted(maxUncopiedWrites),

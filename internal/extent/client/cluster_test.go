@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"skerry/internal/extent"
-	"skerry/internal/format"
 	"skerry/internal/testutil/testextent"
 )
 
@@ -32,7 +31,7 @@ func startClients(cluster *testextent.Cluster, memoryBytes int64) *testCluster {
 	c := &testCluster{Cluster: cluster}
 	for _, node := range c.Nodes {
 		client := New(Options{
-			Transport: node.Transport, Sets: node.Sets, Locks: node.Locks, Fetcher: node.Fetcher, Gate: format.NewGate(format.Newest),
+			Transport: node.Transport, Sets: node.Sets, Locks: node.Locks, Fetcher: node.Fetcher,
 		})
 		client.unitSize = testextent.UnitSize
 		if memoryBytes > 0 {

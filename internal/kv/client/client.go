@@ -13,7 +13,6 @@ import (
 	"skerry/internal/base/lru"
 	"skerry/internal/base/stall"
 	"skerry/internal/cluster/quorum"
-	"skerry/internal/format"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/sendtime"
@@ -31,7 +30,6 @@ type Client struct {
 	sets         *quorum.Sets
 	clock        *stall.Monitor
 	refusals     *sendtime.Refusals
-	gate         *format.Gate
 	tombstoneAge time.Duration
 
 	reads      *combine.Group[readKey, readResult]
@@ -58,7 +56,6 @@ type Options struct {
 	Sets     *quorum.Sets
 	Clock    *stall.Monitor
 	Refusals *sendtime.Refusals
-	Gate     *format.Gate
 	// CacheBytes bounds the cached values.
 	CacheBytes int64
 	// ScanBytes bounds the replies to the scans in progress. The default is 2 GiB, and at least 128 MiB apply.
@@ -73,7 +70,6 @@ func New(options Options) *Client {
 		sets:              options.Sets,
 		clock:             options.Clock,
 		refusals:          options.Refusals,
-		gate:              options.Gate,
 		tombstoneAge:      options.TombstoneAge,
 		reads:             combine.NewGroup[readKey, readResult](maxCallsPerKey, maxCombiningDelay),
 		overwrites:        combine.NewGroup[record.Key, writeResult](maxCallsPerKey, maxCombiningDelay),

@@ -16,7 +16,6 @@ import (
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
-	"skerry/internal/format"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/forward"
@@ -40,7 +39,6 @@ type Holder struct {
 	sets     *quorum.Sets
 	codec    *erasure.Codec
 	clock    *stall.Monitor
-	gate     *format.Gate
 
 	partitionLocks growing.Array[partitionLock] // by set
 	keys           *lru.Cache[record.Key, *keyState]
@@ -54,7 +52,7 @@ type Holder struct {
 }
 
 // New registers the holder's methods on t. cacheBytes bounds its cached locks and data.
-func New(t *transport.Transport, locks *lock.Manager, replicas *replica.Registry, gate *format.Gate, cacheBytes int64) *Holder {
+func New(t *transport.Transport, locks *lock.Manager, replicas *replica.Registry, cacheBytes int64) *Holder {
 	sets := replicas.Sets()
 	keyCacheBytes, bodies := divideCache(cacheBytes)
 	h := &Holder{
@@ -65,7 +63,6 @@ func New(t *transport.Transport, locks *lock.Manager, replicas *replica.Registry
 		clock:    t.Clock().Stalls(),
 		keys:     lru.New[record.Key](keyCacheBytes, (*keyState).evict),
 		bodies:   bodies,
-		gate:     gate,
 		loads:    combine.NewGroup[loadKey, loadResult](1, maxSharedLoadDelay),
 		ended:    endedWrites{oldestPending: map[uint64]uint64{}},
 	}

@@ -13,7 +13,6 @@ import (
 
 	"skerry/internal/cluster/topology"
 	extentclient "skerry/internal/extent/client"
-	"skerry/internal/format"
 	"skerry/internal/kv"
 	"skerry/internal/object"
 	"skerry/internal/object/bucket"
@@ -28,7 +27,6 @@ type Options struct {
 	Buckets *bucket.Catalog
 	Writer  *reference.Writer
 	Objects *object.Store
-	Gate    *format.Gate
 	Logger  *slog.Logger
 }
 
@@ -41,7 +39,6 @@ type Coordinator struct {
 	buckets *bucket.Catalog
 	writer  *reference.Writer
 	objects *object.Store
-	gate    *format.Gate
 	logger  *slog.Logger
 
 	// These fields cover the deletion of part records, which may outlast its request.
@@ -56,6 +53,6 @@ func NewCoordinator(options Options) *Coordinator {
 	return &Coordinator{
 		lifetime: lifetime, cancel: cancel, cleanupSlots: semaphore.NewWeighted(maxCleanupCount),
 		layout: options.Layout, records: options.Records, extents: options.Extents,
-		buckets: options.Buckets, writer: options.Writer, objects: options.Objects, gate: options.Gate, logger: options.Logger,
+		buckets: options.Buckets, writer: options.Writer, objects: options.Objects, logger: options.Logger,
 	}
 }
