@@ -105,6 +105,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Encryption at rest](disk-encryption.md)
 - [Draining, and testing the manual](drain-and-procedures.md)
 - [Where the cluster's format version lives](format-versions.md)
+- [Reading from format version 1, but operating only from 4](format-floor.md)
 - [Moving a server to new hardware](hardware-replacement.md)
 - [The layout as data](layout-as-data.md)
 - [Moving slots between sets](slot-moves.md)

@@ -1,6 +1,6 @@
 # Where the cluster's format version lives
 
-Status: current.
+Status: current. Since [the floor](format-floor.md), only the previous release is tested for a rollback.
 
 ## Problem
 
