@@ -61,7 +61,8 @@ The design review had estimated a saving of 600. Most checks were one condition 
 ## Wrong guesses
 
 - **Replacing one small file always works.** The scenario `filled-by-previous-release` left four filesystems with 0 bytes, and the first migration failed on all.
-  A start releases the ballast, but the command did not. It now takes 256 KiB of it.
+  Taking space from the ballast failed too, because commit 071869f had already deleted it. Without space, the two copies in `identity` are now overwritten in place,
+  one after the other. A returning disk had the same fault, since it is now raised before its recovery frees any space.
 - **Removing the checks can come before the floor.** `ListQuotas` answered "none" below version 2, and its caller knew to wait. With only the caller's check gone,
   a starting server would have suspended the quotas. Both went in one commit.
 - **The protocol argument of `ListResponsiveServers` had become dead code.** Three new messages needed it on the same day.

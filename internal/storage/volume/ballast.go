@@ -52,21 +52,17 @@ func (v *Volume) ManageSpace(backlog LogBacklog) error {
 // shrinkBallast releases all but startBallastSize bytes.
 func (v *Volume) shrinkBallast() error {
 	v.isBallastAllocated = false
-	return truncateBallast(v.Device.StoredFS, v.ResolvePath(ballastFile), startBallastSize)
-}
-
-// truncateBallast releases all but size bytes of the ballast at path, if there is one.
-func truncateBallast(fs vfs.FS, path string, size int64) error {
-	if _, err := fs.Stat(path); err != nil {
+	path := v.ResolvePath(ballastFile)
+	if _, err := v.Device.StoredFS.Stat(path); err != nil {
 		return device.IgnoreNotExist(err)
 	}
-	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	file, err := v.Device.StoredFS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	// Only a truncation that lowers the size frees the blocks beyond it.
-	if errors.Join(hookfs.Truncate(file, size+1), hookfs.Truncate(file, size), file.Close()) != nil {
-		return device.IgnoreNotExist(fs.Remove(path))
+	if errors.Join(hookfs.Truncate(file, startBallastSize+1), hookfs.Truncate(file, startBallastSize), file.Close()) != nil {
+		return v.ReleaseBallast()
 	}
 	return nil
 }

@@ -24,3 +24,13 @@ func ReadUnalignedIdentity(fs vfs.FS, path string) ([]byte, error) {
 	loaded, err := loadMetafile(fs, path)
 	return encodeMetafile(loaded.version, bytes.TrimRight(loaded.body, "\x00")), err
 }
+
+// LowerDiskVersion gives a closed disk the identity file of version, which must be at least format.Version2.
+func LowerDiskVersion(fs vfs.FS, directory string, version format.Version) error {
+	stored, err := readIdentityContent(fs, directory)
+	if err != nil {
+		return err
+	}
+	stored.versions.Disk = version
+	return replaceIdentityFile(fs, directory, identityFile, stored.encode())
+}

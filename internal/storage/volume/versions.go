@@ -27,28 +27,6 @@ func ReadVersions(fs vfs.FS, directory string) (format.Versions, error) {
 	return content.versions, err
 }
 
-// RaiseClosedDisk is Volume.RaiseVersions for a disk that no process has open. It needs no master key.
-func RaiseClosedDisk(fs vfs.FS, directory string, minimum format.Versions) (err error) {
-	lock, err := fs.Lock(fs.PathJoin(directory, lockFile))
-	if err != nil {
-		return fmt.Errorf("lock directory=%q: %w", directory, err)
-	}
-	defer func() { err = errors.Join(err, lock.Close()) }()
-	stored, err := readIdentityContent(fs, directory)
-	if err != nil {
-		return err
-	}
-	stored.versions = stored.versions.Merge(minimum)
-	if err := replaceIdentityFile(fs, directory, identityFile, stored.encode()); !device.IsOutOfSpace(err) {
-		return err
-	}
-	// The next start needs the rest of the ballast.
-	if err := truncateBallast(fs, fs.PathJoin(directory, ballastFile), startBallastSize*7/8); err != nil {
-		return err
-	}
-	return replaceIdentityFile(fs, directory, identityFile, stored.encode())
-}
-
 // FormatVersion returns the newest version whose encodings may be written to this disk. It can rise
 // at any time while the Volume is open, never decreases, and costs one atomic load.
 func (v *Volume) FormatVersion() format.Version { return v.Versions().Disk }
@@ -125,7 +103,11 @@ func (v *Volume) repairIdentity() error {
 	if err != nil {
 		return err
 	}
-	if expected := v.identity.current.Load(); stored.identityContent != *expected || stored.needsRewrite || len(obsoletePaths) > 0 {
+	expected := v.identity.current.Load()
+	if stored.versions.Disk < format.OldestWritable {
+		return raiseIdentityFile(v.Device.StoredFS, v.options.Directory, stored, expected.encode())
+	}
+	if stored.identityContent != *expected || stored.needsRewrite || len(obsoletePaths) > 0 {
 		return v.writeIdentity(expected)
 	}
 	return device.SyncDirectory(v.Device.FS, v.options.Directory)

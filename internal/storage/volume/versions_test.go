@@ -1,7 +1,6 @@
 package volume_test
 
 import (
-	"errors"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -14,61 +13,9 @@ import (
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/volume"
-	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testdisk"
 	"skerry/internal/testutil/virtualtime"
 )
-
-func TestMigrationResumesAfterAPowerLossAtAnyCall(t *testing.T) {
-	virtualtime.Test(t, func(t *testing.T) {
-		f := testdisk.NewWithFormat(t, format.Version3, testdisk.UseMasterKey)
-		f.PutKeys(10, 1)
-		initial := f.Volume.Versions()
-		migrated := format.Versions{Disk: format.OldestWritable, Cluster: format.OldestWritable}
-		require.NoError(t, f.Close())
-
-		var images []*vfs.MemFS
-		crash := vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(1, 2))}
-		observed := hookfs.Wrap(f.Memory, func(call hookfs.Call) (int, error) {
-			for range 3 {
-				images = append(images, f.Memory.CrashClone(crash))
-			}
-			return call.Run()
-		})
-		require.NoError(t, volume.RaiseClosedDisk(observed, f.Options.Directory, migrated))
-		durable, err := volume.ReadVersions(f.CloneDurableFiles(), f.Options.Directory)
-		require.NoError(t, err)
-		require.Equal(t, migrated, durable)
-
-		require.Greater(t, len(images), 20)
-		for _, image := range images {
-			versions, err := volume.ReadVersions(image, f.Options.Directory)
-			require.NoError(t, err)
-			require.Contains(t, []format.Versions{initial, migrated}, versions)
-			require.NoError(t, volume.RaiseClosedDisk(image, f.Options.Directory, migrated))
-			f.OpenImage(image)
-			require.Equal(t, migrated, f.Volume.Versions())
-			f.RequireKeys(10, 1)
-		}
-		require.ErrorContains(t, volume.RaiseClosedDisk(f.Memory, f.Options.Directory, migrated), "lock directory", "the disk is open")
-	})
-}
-
-func TestMigrationOfAFullDiskTakesSpaceFromItsBallast(t *testing.T) {
-	fs := faultfs.NewLimited(vfs.NewMem(), "/disk", 200<<20)
-	require.NoError(t, disk.Format(fs, "/disk", disk.Identity{ClusterID: "test"}, format.Version3))
-	ballast, err := fs.Create("/disk/log/ballast", vfs.WriteCategoryUnspecified)
-	require.NoError(t, err)
-	_, err = ballast.WriteAt(make([]byte, 2<<20), 0)
-	require.NoError(t, errors.Join(err, ballast.Close()))
-	fs.SetFreeBytes(0)
-
-	migrated := format.Versions{Disk: format.OldestWritable, Cluster: format.OldestWritable}
-	require.NoError(t, volume.RaiseClosedDisk(fs, "/disk", migrated))
-	actual, err := volume.ReadVersions(fs, "/disk")
-	require.NoError(t, err)
-	require.Equal(t, migrated, actual)
-}
 
 func TestPowerLossWhileRaisingVersionsLeavesTheOldOrNewOnes(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
