@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/base/worker"
+	"skerry/internal/config"
 	"skerry/internal/object"
 	"skerry/internal/object/multipart"
 	"skerry/internal/server"
@@ -61,6 +62,7 @@ func runCluster(t *testing.T, options testnode.Options, measure func(c *cluster)
 	options.Configure = func(node *server.NodeOptions) {
 		configuration := *node.Config
 		configuration.Memory.ObjectCache = 64 << 10 // The load has only the reads that miss the caches.
+		configuration.Memory.StreamBuffers = config.ByteSize(*streamBuffersMiB << 20)
 		node.Config = &configuration
 		node.Store.SegmentSize = 0 // the default
 	}

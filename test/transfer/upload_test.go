@@ -22,20 +22,19 @@ import (
 )
 
 var (
-	uploadCount     = flag.Int("uploads", 32, "concurrent uploads")
-	uploadMiB       = flag.Int64("upload-mib", 96, "size of each upload")
-	partConcurrency = flag.Int("part-concurrency", 1, "parts that each multipart upload sends at once")
+	uploadCount      = flag.Int("uploads", 32, "concurrent uploads")
+	uploadMiB        = flag.Int64("upload-mib", 96, "size of each upload")
+	partConcurrency  = flag.Int("part-concurrency", 1, "parts that each multipart upload sends at once")
+	clientRate       = flag.Float64("client-rate", 500e6, "bytes per second of each client; one core computes MD5 at the default")
+	streamBuffersMiB = flag.Int64("stream-buffers-mib", 2048, "memory.stream_buffers of each server")
 )
 
-// clientBytesPerSecond is the rate at which one core computes MD5.
-const clientBytesPerSecond = 500e6
-
-// pacedZeros is an endless body that arrives at clientBytesPerSecond.
+// pacedZeros is an endless body that arrives at clientRate.
 type pacedZeros struct{}
 
 func (pacedZeros) Read(b []byte) (int, error) {
 	clear(b)
-	time.Sleep(time.Duration(float64(len(b)) / clientBytesPerSecond * float64(time.Second)))
+	time.Sleep(time.Duration(float64(len(b)) / *clientRate * float64(time.Second)))
 	return len(b), nil
 }
 

@@ -72,6 +72,9 @@ func (w *stripeWriter) awaitBody(ctx context.Context, source *bodySource, read f
 		defer undo()
 		return <-result
 	}
+	// The next stripe must not wait for those in flight, or the disks would get each by itself and seek for it.
+	reading, endReading := context.WithCancel(ctx)
+	defer endReading()
 	var ticks <-chan time.Time
 	if w.extent.Size == 0 {
 		result <- read()
@@ -79,7 +82,10 @@ func (w *stripeWriter) awaitBody(ctx context.Context, source *bodySource, read f
 		ticker := time.NewTicker(bodyPollInterval)
 		defer ticker.Stop()
 		ticks = ticker.C
-		go func() { result <- read() }()
+		go func() {
+			result <- read()
+			endReading()
+		}()
 	}
 	for {
 		select {
@@ -90,7 +96,10 @@ func (w *stripeWriter) awaitBody(ctx context.Context, source *bodySource, read f
 			return err
 		case <-ticks:
 		}
-		err := w.waitForStripes(ctx, 0)
+		err := w.waitForStripes(reading, 0)
+		if err == context.Canceled && ctx.Err() == nil { //nolint:errorlint // A disk's error may wrap it.
+			continue
+		}
 		if err == nil && w.mustCommit() {
 			err = errCommitExtent
 		}

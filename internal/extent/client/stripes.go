@@ -54,6 +54,7 @@ type stripeWrite struct {
 	maxStoredSize int
 	commit        bool
 	targets       diskset.Mask
+	acknowledged  diskset.Mask // by the results that the writer has received
 	results       chan writeResult
 }
 
@@ -311,9 +312,9 @@ func (w *stripeWriter) waitForStripe(ctx context.Context, stripe *stripeWrite) e
 	writeQuorum := w.getQuorumSize()
 	ticker := time.NewTicker(message.PollInterval)
 	defer ticker.Stop()
-	for acknowledged := diskset.Mask(0); acknowledged != w.active; {
-		if stripe.commit && w.isDurable(acknowledged) {
-			w.lingerForSpares(stripe, w.active&^acknowledged)
+	for w.active&^stripe.acknowledged != 0 {
+		if stripe.commit && w.isDurable(stripe.acknowledged&w.active) {
+			w.lingerForSpares(stripe, w.active&^stripe.acknowledged)
 			return nil
 		}
 		select {
@@ -321,13 +322,13 @@ func (w *stripeWriter) waitForStripe(ctx context.Context, stripe *stripeWrite) e
 			if result.err != nil {
 				w.deactivate(result.position, result.err)
 			}
-			acknowledged = (acknowledged | diskset.MaskOf(result.position)) & w.active
-			if stripe.quorumAt.IsZero() && acknowledged.Count() >= writeQuorum {
+			stripe.acknowledged = (stripe.acknowledged | diskset.MaskOf(result.position)) & w.active
+			if stripe.quorumAt.IsZero() && stripe.acknowledged.Count() >= writeQuorum {
 				stripe.quorumAt = result.finishedAt
 			}
 		case <-ticker.C:
 			if len(stripe.results) == 0 {
-				w.deactivateStragglers(stripe, acknowledged)
+				w.deactivateStragglers(stripe, stripe.acknowledged&w.active)
 			}
 		case <-ctx.Done():
 			return ctx.Err()
