@@ -16,6 +16,7 @@ import (
 	"skerry/internal/api/audit"
 	"skerry/internal/api/metrics"
 	"skerry/internal/api/metrics/traffic"
+	"skerry/internal/cluster/credit"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
@@ -25,6 +26,7 @@ import (
 	extentrepair "skerry/internal/extent/repair"
 	extentserver "skerry/internal/extent/server"
 	"skerry/internal/format"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv"
 	"skerry/internal/kv/catchup"
 	"skerry/internal/kv/lock"
@@ -161,8 +163,9 @@ func NewNode(options NodeOptions) (*Node, error) {
 	n.createDiskManager(options)
 	n.Admission = admission.NewController(admission.Options{
 		MaxRequests: cluster.S3.MaxRequests, MaxBufferedBytes: int64(cluster.Memory.RequestBuffers),
-		IsSetWriteBound: func(set int) bool { return n.Sets.Get(set).IsWriteBound() },
+		NewWriteWindow: func(set int) *credit.Window { return admission.NewWriteWindow(n.Transport, n.Sets.Get(set)) },
 	})
+	credit.Serve(n.Transport, n.Sets, rpc.GrantRecordCredit, n.getRecordSupply)
 	n.Expiry = expiry.NewScheduler(expiry.Options{
 		Sets: n.Sets, FindStore: n.Replicas.Store, ListRuleRevisions: n.listLifecycleRevisions, BeginPass: n.beginLifecyclePass,
 		Pacer: n.Pacer, Logger: options.Logger,
@@ -203,6 +206,15 @@ func NewNode(options NodeOptions) (*Node, error) {
 	return n, nil
 }
 
+func (n *Node) getRecordSupply(set int) (credit.Supply, error) {
+	store := n.Replicas.Store(set)
+	if store == nil {
+		return credit.Supply{}, disk.ErrOffline
+	}
+	byteCount, holdTime := store.GetRecordSupply()
+	return credit.Supply{Bytes: byteCount, HoldTime: holdTime}, nil
+}
+
 func (n *Node) getDiskCondition(set int) quorum.DiskCondition {
 	store := n.Replicas.Store(set)
 	if store == nil {
@@ -210,7 +222,7 @@ func (n *Node) getDiskCondition(set int) quorum.DiskCondition {
 	}
 	stats := store.Stats()
 	return quorum.DiskCondition{
-		IsSlow: store.IsSlow(), IsBusy: store.IsBusy(), IsWriteBound: store.IsWriteBound(), IsFull: health.IsDiskFull(stats.FreeBytes, stats.CapacityBytes),
+		IsSlow: store.IsSlow(), IsBusy: store.IsBusy(), IsFull: health.IsDiskFull(stats.FreeBytes, stats.CapacityBytes),
 		IsRebuilding: n.Healer.HasLargeBacklog(set) || store.IsOccupiedByHealing() && n.Healer.Status(set).Phase == heal.PhaseExtents,
 	}
 }

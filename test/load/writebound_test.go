@@ -11,6 +11,7 @@ import (
 
 	"skerry/internal/base/worker"
 	"skerry/internal/object"
+	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -20,6 +21,10 @@ func TestSetIsWriteBoundOnlyDuringHeavyWrites(t *testing.T) {
 		c := testnode.Start(t, testnode.Options{ServerCount: 4, HasHardDisks: true})
 		node := c.Nodes[0]
 		require.NoError(t, node.Buckets.CreateBucket(t.Context(), bucket))
+		isWriteBound := func() bool {
+			byteCount, _ := node.Replicas.Store(0).GetRecordSupply()
+			return byteCount < disk.MaxRecordSupply
+		}
 		isWriteBoundAfter := func(body []byte) bool {
 			const clientCount = 64
 			endTime := time.Now().Add(3 * time.Second / 2)
@@ -31,11 +36,11 @@ func TestSetIsWriteBoundOnlyDuringHeavyWrites(t *testing.T) {
 					time.Sleep(100 * time.Millisecond)
 				}
 			})
-			return node.Sets.Get(0).IsWriteBound()
+			return isWriteBound()
 		}
 		assert.False(t, isWriteBoundAfter(make([]byte, objectSize)))
 		assert.True(t, isWriteBoundAfter(make([]byte, object.MaxInlineBytes)))
 		time.Sleep(10 * time.Second)
-		assert.False(t, node.Sets.Get(0).IsWriteBound())
+		assert.False(t, isWriteBound())
 	})
 }

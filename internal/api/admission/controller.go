@@ -16,6 +16,7 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/base/fair"
+	"skerry/internal/cluster/credit"
 )
 
 const (
@@ -55,8 +56,8 @@ type Options struct {
 	// MaxBufferedBytes bounds the buffers that streamed transfers reserve, half
 	// for uploads and half for downloads. Large XML bodies get a further quarter. 0 means 2 GiB.
 	MaxBufferedBytes int64
-	// IsSetWriteBound reports whether small writes occupy the hard disks of set. nil means that they never do.
-	IsSetWriteBound func(set int) bool
+	// NewWriteWindow returns the credits for small writes to set. With nil, they need none.
+	NewWriteWindow func(set int) *credit.Window
 }
 
 // Stats is the current state of a Controller.
@@ -74,7 +75,7 @@ type Controller struct {
 	waitingResponses *fair.Semaphore
 	refusals         refusalSchedule
 	logins           loginLimiter
-	isSetWriteBound  func(set int) bool // may be nil
+	newWriteWindow   func(set int) *credit.Window // may be nil
 
 	mutex sync.Mutex // protects sets
 	sets  map[int]setQueues
@@ -98,7 +99,7 @@ func NewController(options Options) *Controller {
 		waitingResponses: newPool(transferBytes/2, 0),
 		batchKeys:        fair.NewSemaphore(fair.SemaphoreOptions{Limit: maxBatchKeys, IsLimitSoft: true, MaxWait: maxBulkWait}),
 		refusals:         refusalSchedule{interval: time.Second / time.Duration(refusalsPerSecond*processorCount)},
-		isSetWriteBound:  options.IsSetWriteBound,
+		newWriteWindow:   options.NewWriteWindow,
 		logins:           loginLimiter{queues: map[netip.Prefix]*loginQueue{}},
 		sets:             map[int]setQueues{},
 	}
@@ -111,7 +112,7 @@ func newPool(byteCount int64, maxWait time.Duration) *fair.Semaphore {
 
 // setQueues holds the work that waits for one set.
 type setQueues struct {
-	writes     *writeLimiter
+	writes     *credit.Window // may be nil
 	batchSteps *fair.Semaphore
 }
 
@@ -120,8 +121,10 @@ func (c *Controller) getSetQueues(set int) setQueues {
 	defer c.mutex.Unlock()
 	queues, found := c.sets[set]
 	if !found {
-		writes := newWriteLimiter(func() bool { return c.isSetWriteBound != nil && c.isSetWriteBound(set) })
-		queues = setQueues{writes: writes, batchSteps: fair.NewSemaphore(fair.SemaphoreOptions{Limit: maxBatchStepsPerSet})}
+		queues.batchSteps = fair.NewSemaphore(fair.SemaphoreOptions{Limit: maxBatchStepsPerSet})
+		if c.newWriteWindow != nil {
+			queues.writes = c.newWriteWindow(set)
+		}
 		c.sets[set] = queues
 	}
 	return queues

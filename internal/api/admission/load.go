@@ -44,9 +44,10 @@ func (c *Controller) ListUsage() []ResourceUsage {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for set, queues := range c.sets {
-		usages = append(usages,
-			ResourceUsage{Resource: ResourceSetWrites, Name: strconv.Itoa(set), Owners: queues.writes.bytes.ListUsage()},
-			ResourceUsage{Resource: ResourceSetDeletions, Name: strconv.Itoa(set), Owners: queues.batchSteps.ListUsage()})
+		if queues.writes != nil {
+			usages = append(usages, ResourceUsage{Resource: ResourceSetWrites, Name: strconv.Itoa(set), Owners: queues.writes.ListUsage()})
+		}
+		usages = append(usages, ResourceUsage{Resource: ResourceSetDeletions, Name: strconv.Itoa(set), Owners: queues.batchSteps.ListUsage()})
 	}
 	return usages
 }

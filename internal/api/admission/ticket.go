@@ -7,6 +7,7 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/base/fair"
+	"skerry/internal/cluster/credit"
 )
 
 const (
@@ -24,7 +25,7 @@ type Ticket struct {
 	controller               *Controller
 	slot, buffers, batchKeys *fair.Permit
 	transfer                 *Transfer // may release buffers early, and replace them
-	write                    runningWrite
+	write                    credit.Permit
 }
 
 // NewTicket returns a ticket that holds nothing.
@@ -96,7 +97,7 @@ func (t *Ticket) StartTransfer(ctx context.Context, pool Pool, byteCount int64) 
 
 // Release returns what the ticket holds, if anything.
 func (t *Ticket) Release() {
-	t.write.finish()
+	t.write.Release()
 	t.slot.Release()
 	t.buffers.Release()
 	t.batchKeys.Release()

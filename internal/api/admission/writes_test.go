@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"fmt"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -11,48 +10,28 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/testutil/knownbug"
-	"skerry/internal/testutil/virtualtime"
+	"skerry/internal/cluster/credit"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/format/rpc"
+	"skerry/internal/testutil/testmesh"
 )
 
-func TestWriteLimitFallsOnlyWhileASharedSetIsSlow(t *testing.T) {
-	virtualtime.Test(t, func(t *testing.T) {
-		const set, slowLatency = 3, 2 * targetWriteLatency
-		controller := NewController(Options{})
-		runWrite := func(accessKeyID string, latency time.Duration) (limit int) {
-			ticket := controller.NewTicket()
-			_, err := ticket.AdmitWrite(controller.WithAccessKey(t.Context(), accessKeyID), set, 1000)
-			require.NoError(t, err)
-			time.Sleep(latency)
-			ticket.Release()
-			return int(controller.getSetQueues(set).writes.bytes.GetOccupancy().Limit)
+// runWriteBoundSet passes test the gateways of a set whose disks all grant boundBytes.
+func runWriteBoundSet(t *testing.T, test func(t *testing.T, gateways []*Controller)) {
+	const serverCount, boundBytes = 4, 16 << 20
+	testmesh.Run(t, serverCount, func(t *testing.T, mesh *testmesh.Mesh) {
+		layout, err := topology.New(serverCount, 1, 1, [16]byte{})
+		require.NoError(t, err)
+		var gateways []*Controller
+		for _, peers := range mesh.Servers {
+			sets := quorum.NewSets(peers, topology.NewTracker(layout))
+			credit.Serve(peers, sets, rpc.GrantRecordCredit, func(int) (credit.Supply, error) { return credit.Supply{Bytes: boundBytes}, nil })
+			gateways = append(gateways, NewController(Options{
+				NewWriteWindow: func(set int) *credit.Window { return NewWriteWindow(peers, sets.Get(set)) },
+			}))
 		}
-		assert.Equal(t, maxWriteBytes, runWrite("first", slowLatency))
-		assert.Equal(t, maxWriteBytes, runWrite("second", targetWriteLatency))
-		assert.Equal(t, minWriteBytes, runWrite("second", slowLatency))
-		assert.Greater(t, runWrite("second", 0), minWriteBytes)
-		time.Sleep(sharingTime)
-		assert.Equal(t, maxWriteBytes, runWrite("second", slowLatency))
-		assert.Zero(t, controller.getSetQueues(set).writes.bytes.GetOccupancy().HeldWeight)
-	})
-}
-
-func TestWriteLimitStaysLowWhileTheSetIsWriteBound(t *testing.T) {
-	virtualtime.Test(t, func(t *testing.T) {
-		const boundSet, slowSet = 1, 2
-		controller := NewController(Options{IsSetWriteBound: func(set int) bool { return set == boundSet }})
-		measureLimit := func(set int) int64 {
-			for index := range 100 {
-				ticket := controller.NewTicket()
-				_, err := ticket.AdmitWrite(controller.WithAccessKey(t.Context(), strconv.Itoa(index%2)), set, 64<<10)
-				require.NoError(t, err)
-				time.Sleep(2 * targetWriteLatency)
-				ticket.Release()
-			}
-			return controller.getSetQueues(set).writes.bytes.GetOccupancy().Limit
-		}
-		assert.EqualValues(t, minWriteBytes, measureLimit(boundSet))
-		assert.Greater(t, measureLimit(slowSet), int64(2*minWriteBytes))
+		test(t, gateways)
 	})
 }
 
@@ -60,8 +39,8 @@ func TestWriteLimitStaysLowWhileTheSetIsWriteBound(t *testing.T) {
 // computeLatency takes the time at which a write is admitted.
 func countRefusedWrites(t *testing.T, secondKeyPeriod int, computeLatency func(elapsed time.Duration) time.Duration) int64 {
 	var refusedCount atomic.Int64
-	virtualtime.Test(t, func(t *testing.T) {
-		controller, startTime := NewController(Options{}), time.Now()
+	runWriteBoundSet(t, func(t *testing.T, gateways []*Controller) {
+		controller, startTime := gateways[0], time.Now()
 		var writes sync.WaitGroup
 		runWrite := func(accessKeyID string, bodySize int64) {
 			ticket := controller.NewTicket()
@@ -110,9 +89,19 @@ func TestSecondKeyFailsNoWriteAfterStallsOfASlowSet(t *testing.T) {
 // Other gateways keep the set write-bound, so its latency does not depend on these writes.
 func countRefusalsOfWriteBoundSet(t *testing.T, latency time.Duration, ratesPerSecond ...int) int64 {
 	var refusedCount atomic.Int64
-	virtualtime.Test(t, func(t *testing.T) {
-		controller := NewController(Options{IsSetWriteBound: func(int) bool { return true }})
+	runWriteBoundSet(t, func(t *testing.T, gateways []*Controller) {
+		controller, endTime := gateways[0], time.Now().Add(10*time.Second)
 		var writes sync.WaitGroup
+		for index := range 300 {
+			writes.Go(func() {
+				for other := gateways[1+index%(len(gateways)-1)]; time.Now().Before(endTime); {
+					ticket := other.NewTicket()
+					_, _ = ticket.AdmitWrite(other.WithAccessKey(t.Context(), "bulk"), 0, 100<<10) // It may be refused.
+					time.Sleep(latency)
+					ticket.Release()
+				}
+			})
+		}
 		for keyIndex, rate := range ratesPerSecond {
 			for writeIndex := range 10 * rate {
 				writes.Go(func() {
@@ -133,10 +122,6 @@ func countRefusalsOfWriteBoundSet(t *testing.T, latency time.Duration, ratesPerS
 
 func TestWriteBoundSetRefusesNoWriteOfKeysThatDoNotCauseItsLoad(t *testing.T) {
 	for _, rates := range [][]int{{50, 50}, {50, 2}} {
-		var violation error
-		if refusedCount := countRefusalsOfWriteBoundSet(t, 173*time.Millisecond, rates...); refusedCount > 0 {
-			violation = fmt.Errorf("refusedCount=%d with rates=%v", refusedCount, rates)
-		}
-		knownbug.Expect(t, "the write limit fails a key that does not cause the load", violation)
+		assert.Zero(t, countRefusalsOfWriteBoundSet(t, 173*time.Millisecond, rates...), "rates=%v", rates)
 	}
 }

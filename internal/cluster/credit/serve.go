@@ -24,6 +24,8 @@ type Supply struct {
 	Bytes int64
 	// IdleTime has passed since the disk last completed a write of any sender.
 	IdleTime time.Duration
+	// HoldTime is how long a completed write keeps its credit. It limits the rate of writes without adding to their latency.
+	HoldTime time.Duration
 }
 
 // Serve answers the requests of Windows with method. It must precede Transport.Start. getSupply must not block.
@@ -67,11 +69,12 @@ func readDemands(d *wire.Decoder) demands {
 }
 
 func appendSupply(b []byte, supply Supply) []byte {
-	return appendDuration(wire.AppendInt(b, int(supply.Bytes)), supply.IdleTime)
+	b = wire.AppendInt(b, int(supply.Bytes))
+	return appendDuration(appendDuration(b, supply.IdleTime), supply.HoldTime)
 }
 
 func readSupply(d *wire.Decoder) Supply {
-	return Supply{Bytes: int64(d.Int(maxByteCount)), IdleTime: readDuration(d)}
+	return Supply{Bytes: int64(d.Int(maxByteCount)), IdleTime: readDuration(d), HoldTime: readDuration(d)}
 }
 
 func appendDuration(b []byte, duration time.Duration) []byte {

@@ -15,6 +15,9 @@ import (
 	"skerry/internal/format/rpc"
 )
 
+// inquiryBaseCount is the volume, in multiples of the base, after which a sender asks for the HoldTime although it needs no grant.
+const inquiryBaseCount = 4
+
 // WindowOptions configures NewWindow.
 type WindowOptions struct {
 	Transport *transport.Transport
@@ -28,6 +31,8 @@ type WindowOptions struct {
 	// FallbackBytes is the grant of a disk that gives no answer, because it is away or its server precedes format.Protocol6.
 	// Such a disk refuses what exceeds its queue.
 	FallbackBytes int64
+	// MaxWait, unless it is 0, makes Acquire refuse work as fair.Semaphore does.
+	MaxWait time.Duration
 }
 
 // grant is the latest answer of one disk.
@@ -37,7 +42,7 @@ type grant struct {
 }
 
 // Window limits the bytes that this server has in flight to some disks, and shares them equally among owners.
-// It has no goroutine, and sends no message while the demand is below the base. It is safe for concurrent use.
+// It has no goroutine, and sends few messages while the demand is below the base. It is safe for concurrent use.
 type Window struct {
 	options WindowOptions
 	bytes   *fair.Semaphore
@@ -48,15 +53,18 @@ type Window struct {
 	// requestedBytes was demandBytes at requestedAt, the time of the latest request.
 	requestedBytes int64
 	requestedAt    time.Time
-	grants         [diskset.MaxDiskCount]grant
-	limitExpiry    time.Time // zero while the limit is BaseBytes
-	progressTime   time.Time
+	// unreportedBytes have been asked for since requestedAt.
+	unreportedBytes int64
+	holdTime        time.Duration
+	grants          [diskset.MaxDiskCount]grant
+	limitExpiry     time.Time // zero while the limit is BaseBytes
+	progressTime    time.Time
 }
 
 // NewWindow returns a Window that has nothing in flight.
 func NewWindow(options WindowOptions) *Window {
 	return &Window{options: options, demands: demands{}, bytes: fair.NewSemaphore(fair.SemaphoreOptions{
-		Limit: options.BaseBytes, IsLimitSoft: true, MaxCredit: options.BaseBytes,
+		Limit: options.BaseBytes, IsLimitSoft: true, MaxCredit: options.BaseBytes, MaxWait: options.MaxWait,
 	})}
 }
 
@@ -68,9 +76,12 @@ type Permit struct {
 	byteCount int64
 }
 
-// Acquire waits until the owner of ctx may send byteCount more bytes. It fails only if ctx ends.
+// Acquire waits until the owner of ctx may send byteCount more bytes. Without MaxWait, it fails only if ctx ends.
 // While a Permit is held, its release must depend on nothing but the disks of its Window.
 func (w *Window) Acquire(ctx context.Context, byteCount int64) (Permit, error) {
+	if w.options.MaxWait > 0 {
+		return w.acquire(ctx, byteCount, w.bytes.Acquire)
+	}
 	return w.acquire(ctx, byteCount, w.bytes.AcquireAdmitted)
 }
 
@@ -90,14 +101,33 @@ func (w *Window) acquire(ctx context.Context, byteCount int64, take func(context
 	return Permit{window: w, held: held, owner: owner, byteCount: byteCount}, nil
 }
 
-// Release returns the credit, unless p has none.
+// Release returns the credit after the disks' HoldTime, unless p has none. It does not wait.
 func (p *Permit) Release() {
-	if w := p.window; w != nil {
-		w.sendRequests(w.addDemand(p.owner, -p.byteCount))
-		p.held.Release()
-		*p = Permit{}
+	released := *p
+	*p = Permit{}
+	if released.window == nil {
+		return
+	}
+	if holdTime := released.window.getHoldTime(); holdTime > 0 {
+		time.AfterFunc(holdTime, released.returnCredit)
+	} else {
+		released.returnCredit()
 	}
 }
+
+func (p Permit) returnCredit() {
+	p.window.sendRequests(p.window.addDemand(p.owner, -p.byteCount))
+	p.held.Release()
+}
+
+func (w *Window) getHoldTime() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.holdTime
+}
+
+// ListUsage is fair.Semaphore.ListUsage.
+func (w *Window) ListUsage() []fair.Usage { return w.bytes.ListUsage() }
 
 // addDemand returns the demands to send, or nil if no request is due.
 func (w *Window) addDemand(owner fair.Owner, difference int64) demands {
@@ -107,7 +137,8 @@ func (w *Window) addDemand(owner fair.Owner, difference int64) demands {
 	if w.demands[owner] += difference; w.demands[owner] == 0 {
 		delete(w.demands, owner)
 	}
-	if w.demandBytes <= w.options.BaseBytes {
+	w.unreportedBytes += max(difference, 0)
+	if w.demandBytes <= w.options.BaseBytes && w.unreportedBytes < inquiryBaseCount*w.options.BaseBytes && w.holdTime == 0 {
 		return nil
 	}
 	now := time.Now()
@@ -123,7 +154,7 @@ func (w *Window) beginRequestLocked(now time.Time) demands {
 	if now.Sub(w.requestedAt) < renewalInterval && !hasGrown {
 		return nil
 	}
-	w.requestedAt, w.requestedBytes = now, w.demandBytes
+	w.requestedAt, w.requestedBytes, w.unreportedBytes = now, w.demandBytes, 0
 	return maps.Clone(w.demands)
 }
 
@@ -165,13 +196,15 @@ func (w *Window) recordGrant(position int, supply Supply) {
 	w.updateLimitLocked(now)
 }
 
-// updateLimitLocked applies the highest limit that a quorum of the disks has granted.
+// updateLimitLocked applies the highest limit, and the shortest HoldTime, that a quorum of the disks accepts.
 func (w *Window) updateLimitLocked(now time.Time) {
 	var byteCounts []int64
+	var holdTimes []time.Duration
 	w.limitExpiry = time.Time{}
 	for position := range w.options.Disks.Positions() {
 		if expiry := w.grants[position].receivedAt.Add(grantLifetime); now.Before(expiry) {
 			byteCounts = append(byteCounts, w.grants[position].Bytes)
+			holdTimes = append(holdTimes, w.grants[position].HoldTime)
 			if w.limitExpiry.IsZero() || expiry.Before(w.limitExpiry) {
 				w.limitExpiry = expiry
 			}
@@ -179,6 +212,8 @@ func (w *Window) updateLimitLocked(now time.Time) {
 	}
 	limit := w.options.BaseBytes
 	if len(byteCounts) >= w.options.QuorumSize {
+		slices.Sort(holdTimes)
+		w.holdTime = holdTimes[w.options.QuorumSize-1]
 		slices.Sort(byteCounts)
 		limit = max(limit, byteCounts[len(byteCounts)-w.options.QuorumSize])
 	}

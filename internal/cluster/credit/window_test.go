@@ -111,6 +111,22 @@ func TestDemandWithinTheBaseCostsNoMessage(t *testing.T) {
 	})
 }
 
+func TestHoldTimeOfAQuorumLimitsTheRateOfALightSender(t *testing.T) {
+	for holdTime, maxCount := range map[time.Duration]int{0: 1000, time.Second: 150} {
+		runSet(t, []*Supply{{}, {}, {HoldTime: time.Minute}, {HoldTime: holdTime}}, func(s *testSet) {
+			w, count := s.newWindow(s.set.AllPositions(), 3), 0
+			for endTime := time.Now().Add(10 * time.Second); time.Now().Before(endTime); count++ {
+				permit, err := w.Acquire(s.t.Context(), 1)
+				require.NoError(t, err)
+				time.Sleep(10 * time.Millisecond)
+				permit.Release()
+			}
+			require.InDelta(t, maxCount, count, 10)
+			time.Sleep(holdTime)
+		})
+	}
+}
+
 func TestPollReportsTheProgressOfOtherSenders(t *testing.T) {
 	runSet(t, []*Supply{{}, {IdleTime: 300 * time.Millisecond}, {}, {}}, func(s *testSet) {
 		w := s.newWindow(diskset.MaskOf(1), 1)

@@ -30,7 +30,6 @@ type faultReport struct {
 	busySets          []int // those of its busy ones
 	fullSets          []int // those of its full ones
 	rebuildingSets    []int // those of its rebuilding ones
-	writeBoundSets    []int // those of its write-bound ones; encoded only if it has any
 	silentServers     []int
 	stutteringServers []int
 }
@@ -41,25 +40,18 @@ func (r faultReport) append(b []byte) []byte {
 	b = appendIndexes(b, r.silentServers)
 	b = appendIndexes(b, r.stutteringServers)
 	b = appendIndexes(b, r.fullSets)
-	b = appendIndexes(b, r.rebuildingSets)
-	if len(r.writeBoundSets) > 0 {
-		b = appendIndexes(b, r.writeBoundSets)
-	}
-	return b
+	return appendIndexes(b, r.rebuildingSets)
 }
 
 func readFaultReport(d *wire.Decoder) faultReport {
 	report := faultReport{slowSets: readIndexes(d), busySets: readIndexes(d), silentServers: readIndexes(d), stutteringServers: readIndexes(d)}
 	report.fullSets = readIndexes(d)
 	report.rebuildingSets = readIndexes(d)
-	if d.Len() > 0 {
-		report.writeBoundSets = readIndexes(d)
-	}
 	return report
 }
 
 func (r faultReport) isEmpty() bool {
-	return len(r.slowSets)+len(r.busySets)+len(r.fullSets)+len(r.rebuildingSets)+len(r.writeBoundSets)+len(r.silentServers)+len(r.stutteringServers) == 0
+	return len(r.slowSets)+len(r.busySets)+len(r.fullSets)+len(r.rebuildingSets)+len(r.silentServers)+len(r.stutteringServers) == 0
 }
 
 func appendIndexes(b []byte, indexes []int) []byte {
@@ -104,8 +96,6 @@ type DiskCondition struct {
 	IsFull bool
 	// IsRebuilding means that the disk lacks many extent shards, or is a hard disk that spends much of its time in flushes of rebuilt ones.
 	IsRebuilding bool
-	// IsWriteBound means that the disk is a hard disk whose small writes delay its other calls.
-	IsWriteBound bool
 }
 
 // FaultReporter exchanges the facts that a server cannot learn quickly from its own requests. It sends
@@ -162,9 +152,6 @@ func (r *FaultReporter) sendReport(sets []*Set) {
 		}
 		if condition.IsRebuilding {
 			report.rebuildingSets = append(report.rebuildingSets, set.Index)
-		}
-		if condition.IsWriteBound {
-			report.writeBoundSets = append(report.writeBoundSets, set.Index)
 		}
 		if condition.IsFull {
 			report.fullSets = append(report.fullSets, set.Index)
@@ -257,9 +244,6 @@ func (r *FaultReporter) handleReport(request *transport.Request) {
 	}
 	for _, health := range r.listDisks(request.From, report.rebuildingSets) {
 		health.RecordRebuilding()
-	}
-	for _, health := range r.listDisks(request.From, report.writeBoundSets) {
-		health.reportedWriteBound.impose(faultReportLifetime)
 	}
 	r.recordCutOffDisks(request.From, report.silentServers)
 	r.mutex.Lock()

@@ -55,7 +55,6 @@ type DiskHealth struct {
 	reportedBusy       penalty
 	reportedFull       penalty
 	reportedRebuilding penalty
-	reportedWriteBound penalty
 	reportedCutOff     penalty
 	relays             atomic.Uint32 // a Mask
 }
@@ -117,11 +116,6 @@ func (s *Set) IsFull() bool {
 // queue, and the several reads that could replace it would make the next ones late.
 func (s *Set) IsOverloaded() bool {
 	return s.exceedsParity(func(h *DiskHealth) bool { return h.reportedBusy.isActive() })
-}
-
-// IsWriteBound reports whether every write quorum has a hard disk whose small writes delay its other calls.
-func (s *Set) IsWriteBound() bool {
-	return s.exceedsParity(func(h *DiskHealth) bool { return h.reportedWriteBound.isActive() })
 }
 
 // exceedsParity reports whether more than m disks meet condition.

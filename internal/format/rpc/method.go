@@ -52,9 +52,10 @@ const (
 	EndIntent     Method = 43
 )
 
-// Reports of faulty disks and peers, in package cluster/quorum.
+// Reports of faulty disks and peers, in package cluster/quorum, and the credits for small writes, in package cluster/credit.
 const (
-	ReportFaults Method = 50
+	ReportFaults      Method = 50
+	GrantRecordCredit Method = 51
 )
 
 // Extent shards, in package extent.

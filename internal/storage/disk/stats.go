@@ -62,13 +62,6 @@ func (s *Store) IsBusy() bool {
 	return s.IsRotating() && s.GetLoad().Utilization[Client] > minBusyUtilization
 }
 
-// IsWriteBound reports whether the log grows so fast on a rotating disk that its new segments and checkpoints delay small requests.
-func (s *Store) IsWriteBound() bool {
-	// That is about five times the rate at the design load, and a third of what the disk can commit beside that load.
-	const minCommitBytesPerSecond = 8 << 20
-	return s.GetLoad().CommitBytesPerSecond > minCommitBytesPerSecond
-}
-
 // IsOccupiedByHealing reports whether small reads of a rotating disk often wait for a transfer of healing.
 func (s *Store) IsOccupiedByHealing() bool {
 	const minUtilization = 0.25

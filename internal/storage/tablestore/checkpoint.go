@@ -191,6 +191,7 @@ func (s *Store) publishSummary(current summary) {
 		clear(s.prefetchedRows)
 	}
 	s.summary = current
+	s.checkpointLogSize = s.log.GetSize() - int64(s.log.GetEnd()-current.position)
 	s.maxLogSize = retainedBytes + s.computeActiveGarbageLimit(retainedBytes)
 	s.frozen = &overlay{}
 	s.history.recordFloor = max(s.history.recordFloor, current.recordFloor)

@@ -86,6 +86,8 @@ type Store struct {
 	indexTableBytes int64
 	// maxLogSize is the size at which the log may exceed its garbage limit.
 	maxLogSize int64
+	// checkpointLogSize is the size of the part of the log from which maxLogSize was computed.
+	checkpointLogSize int64
 	// history.logIncomplete concerns only the segments that start before incompleteLogEnd, the end of the log at incompleteLogTime.
 	incompleteLogEnd  uint64
 	incompleteLogTime time.Time
