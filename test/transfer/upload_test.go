@@ -52,19 +52,52 @@ func TestConcurrentPuts(t *testing.T) {
 
 func TestMultipartUploads(t *testing.T) {
 	measureUploads(t, func(c *cluster, index int, key string) error {
-		ctx := fair.WithOwner(c.t.Context(), fair.HashAccessKey("uploads"))
-		created, err := c.selectGateway(index).Uploads.CreateUpload(ctx, multipart.CreateUploadRequest{Bucket: bucket, Key: key})
-		if err != nil {
-			return err
-		}
-		parts := make([]multipart.CompletedPart, *uploadMiB<<20/partSize)
-		worker.RunConcurrently(parts, *partConcurrency, func(offset int, _ multipart.CompletedPart) {
-			part, err := c.selectGateway(index+offset).Uploads.PutPart(ctx, created.UploadRef, offset+1, newPacedBody(partSize))
-			assert.NoError(c.t, err)
-			parts[offset] = multipart.CompletedPart{Number: offset + 1, ETag: part.ETag}
-		})
-		_, err = c.selectGateway(index).Uploads.CompleteUpload(ctx, multipart.CompleteRequest{UploadRef: created.UploadRef, Parts: parts})
+		_, err := c.selectGateway(index).Uploads.CompleteUpload(t.Context(), c.uploadParts(index, key))
 		return err
+	})
+}
+
+func (c *cluster) uploadParts(index int, key string) multipart.CompleteRequest {
+	ctx := fair.WithOwner(c.t.Context(), fair.HashAccessKey("uploads"))
+	created, err := c.selectGateway(index).Uploads.CreateUpload(ctx, multipart.CreateUploadRequest{Bucket: bucket, Key: key})
+	assert.NoError(c.t, err)
+	parts := make([]multipart.CompletedPart, *uploadMiB<<20/partSize)
+	worker.RunConcurrently(parts, *partConcurrency, func(offset int, _ multipart.CompletedPart) {
+		part, err := c.selectGateway(index+offset).Uploads.PutPart(ctx, created.UploadRef, offset+1, newPacedBody(partSize))
+		assert.NoError(c.t, err)
+		parts[offset] = multipart.CompletedPart{Number: offset + 1, ETag: part.ETag}
+	})
+	return multipart.CompleteRequest{UploadRef: created.UploadRef, Parts: parts}
+}
+
+// TestCopyAndCompletion measures the two operations that read and write an object again.
+func TestCopyAndCompletion(t *testing.T) {
+	runCluster(t, testnode.Options{ServerCount: serverCount}, func(c *cluster) {
+		const runningCount = serverCount - 2
+		data, keys := c.loadSet(0, 1000, 1), c.generateKeys("upload", 0, 3)
+		_, err := c.Nodes[0].Uploads.CompleteUpload(t.Context(), c.uploadParts(0, keys[0]))
+		assert.NoError(t, err)
+		completion := c.uploadParts(0, keys[1])
+		c.enableDelays()
+		load, stop := c.startPeakLoad(c.Nodes[:runningCount], []dataSet{data})
+		defer stop()
+		c.measureTransfers("copy", keys[2:], func(c *cluster, _ int, key string) error {
+			request := object.CopyRequest{Bucket: bucket, Key: key, Source: object.CopySource{Bucket: bucket, Key: keys[0]}}
+			_, err := c.Nodes[0].Objects.CopyObject(t.Context(), request)
+			return err
+		})
+		t.Logf("peak load: %s", load.takeLatencies())
+		for index := runningCount; index < serverCount; index++ {
+			c.Network.Pause(c.Address(index))
+			defer c.Network.Resume(c.Address(index))
+		}
+		time.Sleep(2 * time.Second)
+		load.takeLatencies()
+		c.measureTransfers("completion", keys[1:2], func(c *cluster, _ int, _ string) error {
+			_, err := c.Nodes[0].Uploads.CompleteUpload(t.Context(), completion)
+			return err
+		})
+		t.Logf("peak load: %s", load.takeLatencies())
 	})
 }
 
