@@ -6,7 +6,6 @@ import (
 
 	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/device"
-	"skerry/internal/storage/log"
 	"skerry/internal/storage/tablestore"
 )
 
@@ -41,18 +40,19 @@ func escapeParent(parent string) string { return strings.ReplaceAll(parent, "\x0
 // ScanExtentParents visits the extents whose parent is not below start, ordered by parent and ID.
 func (s *Store) ScanExtentParents(start string, visit func(parent string, id ExtentID) (more bool)) error {
 	var lookupErr error
-	scanErr := s.tables.Scan(log.ParentTable, escapeParent(start), "", func(key string, _ []revisioned.Record) (string, bool) {
+	scanErr := s.tables.ScanDerived(escapeParent(start), func(key string, mayBeObsolete bool) (string, bool) {
 		if strings.HasPrefix(key, orderPrefix) {
 			return orderEnd, true
 		}
 		extentKey := key[len(key)-len(ExtentID{}):]
-		stored, err := s.getExtent(ExtentID([]byte(extentKey)))
-		lookupErr = device.IgnoreNotFound(err)
-		// Obsolete rows remain until the next checkpoint.
-		if err != nil || deriveParentKey(&stored, extentKey) != key {
-			return "", lookupErr == nil
+		id := ExtentID([]byte(extentKey))
+		if mayBeObsolete {
+			stored, err := s.getExtent(id)
+			if lookupErr = device.IgnoreNotFound(err); err != nil || deriveParentKey(&stored, extentKey) != key {
+				return "", lookupErr == nil
+			}
 		}
-		return "", visit(string(stored.Parent), stored.ID)
+		return "", visit(strings.ReplaceAll(strings.TrimSuffix(key, parentTerminator+extentKey), escapedZero, "\x00"), id)
 	})
 	return errors.Join(scanErr, lookupErr)
 }

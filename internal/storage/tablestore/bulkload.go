@@ -35,6 +35,9 @@ func ReserveLogPositions(directory string, end uint64) error {
 // BulkLoader adds segments at reserved positions, and their rows. They precede every cursor into the
 // change log, so the disk's peers and healer do not examine them. It is safe for concurrent use.
 type BulkLoader struct {
+	// PacksRows requires format version 5.
+	PacksRows bool
+
 	directory string
 	options   *pebble.Options
 	spans     []log.Span
@@ -121,7 +124,11 @@ func (w *RowWriter) AddEntry(e *log.Entry) {
 	} else {
 		w.summary.extentFileBytes += w.loader.describe(e.Key, records).FileBytes
 	}
-	w.key, w.value = appendIndexKey(w.key[:0], e.Table, e.Key), appendIndexValue(w.value[:0], records)
+	appendValue := appendIndexValue
+	if e.Table == log.RecordTable && w.loader.PacksRows {
+		appendValue = appendPackedValue
+	}
+	w.key, w.value = appendIndexKey(w.key[:0], e.Table, e.Key), appendValue(w.value[:0], records)
 	w.writeRow()
 }
 

@@ -79,12 +79,13 @@ func (s *Store) canPostponeCheckpoint(age time.Duration) bool {
 	defer s.mutex.Unlock()
 	hasFewKeys := s.active.keyCount < s.options.CheckpointKeyCount/postponedBacklogDivisor
 	hasShortLog := int64(s.log.GetEnd()-s.activeStart) < s.options.CheckpointBytes/postponedBacklogDivisor
-	return hasFewKeys && hasShortLog && !s.isCountingLocked()
+	return hasFewKeys && hasShortLog && !s.hasPendingPassLocked()
 }
 
-// isCountingLocked reports whether checkpoints are still adding existing records to the accounts.
-func (s *Store) isCountingLocked() bool {
-	return s.options.MeasureRecord != nil && s.summary.hasUncountedRecords()
+// hasPendingPassLocked reports whether checkpoints are still adding existing records to the accounts, or packing them.
+func (s *Store) hasPendingPassLocked() bool {
+	isCounting := s.options.MeasureRecord != nil && s.summary.hasUncountedRecords()
+	return isCounting || s.summary.recordCount > 0 && s.mayRepack(&s.summary)
 }
 
 // drawCheckpointInterval is longer on a rotating disk, where a checkpoint costs about ten seeks. It is
@@ -105,7 +106,7 @@ func (s *Store) writeCheckpoint(request checkpointRequest) error {
 	}
 	s.mutex.Lock()
 	position := s.log.SealGroup() // later padding would need another checkpoint
-	if position == s.summary.position && !s.isCountingLocked() && !request.discardsRecords && len(request.obsolete) == 0 {
+	if position == s.summary.position && !s.hasPendingPassLocked() && !request.discardsRecords && len(request.obsolete) == 0 {
 		s.mutex.Unlock()
 		return nil
 	}

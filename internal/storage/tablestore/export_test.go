@@ -3,6 +3,8 @@ package tablestore
 import (
 	"context"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/volume"
 )
@@ -13,6 +15,22 @@ const (
 	PostponedBacklogDivisor  = postponedBacklogDivisor
 	RecordsPerArchivedChange = recordsPerArchivedChange
 )
+
+var (
+	AppendPackedValue, AppendIndexValue = appendPackedValue, appendIndexValue
+	DecodeIndexValue, IsPackedRow       = decodeIndexValue, isPackedRow
+)
+
+func (s *Store) CountPackedRows() (count int) {
+	iterator, _ := s.index.DB.NewIter(&pebble.IterOptions{LowerBound: appendIndexKey(nil, log.RecordTable, "")})
+	defer iterator.Close()
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		if isPackedRow(iterator.Value()) {
+			count++
+		}
+	}
+	return count
+}
 
 func (s *Store) ReportDamagedSegment(position uint64) { s.reportDamagedSegment(position) }
 

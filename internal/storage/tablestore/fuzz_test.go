@@ -12,6 +12,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add((&catalog{spans: []log.Span{{Start: 1, End: 2}}, history: history{runs: []run{{3, 4}}}}).encode())
 	f.Add((&summary{usage: []segmentUsage{{Span: log.Span{Start: 1, End: 2}}}}).encode())
 	f.Add(appendIndexValue(nil, []revisioned.Record{{Header: []byte("header")}}))
+	f.Add(append([]byte(packedRowPrefix), make([]byte, 64)...))
 	f.Add(appendChange(nil, loggedChange{revisioned.Change{Key: "key"}, 1}))
 	f.Add(make([]byte, 16))
 	f.Fuzz(func(t *testing.T, data []byte) {

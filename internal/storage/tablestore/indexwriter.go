@@ -24,10 +24,12 @@ type indexWriter struct {
 	summary            summary
 	measure            MeasureFunc
 	describeExtent     DescribeFunc
-	// maxCountedKeys bounds the work of countIndexedKeys.
+	// maxCountedKeys bounds the work of countIndexedKeys and repackRows.
 	maxCountedKeys int
 	// dropsChanges is set if the index has no space for archived changes.
 	dropsChanges bool
+	// packsRows is set from format version 5, and repacksRows while the index may have rows from before it.
+	packsRows, repacksRows bool
 	// takePrefetchedRow is nil if the Store had none after the overlay was frozen. It adds none for that overlay's keys.
 	takePrefetchedRow func(indexKey []byte) (row []byte, found bool)
 	// key, value and records are reused between rows.
@@ -45,6 +47,8 @@ func (s *Store) applyOverlay(changes *overlay, previous summary, spans []log.Spa
 		batch: s.index.DB.NewBatchWithSize(changes.keyCount * typicalIndexRowSize), summary: previous,
 		measure: s.options.MeasureRecord, describeExtent: s.options.DescribeExtent, maxCountedKeys: s.options.CheckpointKeyCount,
 	}
+	w.repacksRows = s.mayRepack(&previous)
+	w.packsRows = s.packsRows() // The version may have risen since the line above, but not the reverse.
 	if s.hasPrefetchedRows() {
 		w.takePrefetchedRow = s.takePrefetchedRow
 	}
@@ -75,6 +79,11 @@ func (w *indexWriter) commitBatch(changes *overlay, discardsRecords bool) error 
 	}
 	if err := w.countIndexedKeys(); err != nil {
 		return err
+	}
+	if w.repacksRows {
+		if err := w.repackRows(); err != nil {
+			return err
+		}
 	}
 	if discardsRecords {
 		if err := w.discardRecords(); err != nil {
@@ -157,6 +166,9 @@ func (w *indexWriter) mergeKey(iterator *pebble.Iterator, t log.Table, key strin
 		return err
 	}
 	switch {
+	case len(w.records) > 0 && t == log.RecordTable && w.packsRows:
+		w.value = appendPackedValue(w.value[:0], w.records)
+		return w.batch.Set(w.key, w.value, nil)
 	case len(w.records) > 0:
 		w.value = appendIndexValue(w.value[:0], w.records)
 		return w.batch.Set(w.key, w.value, nil)

@@ -227,6 +227,9 @@ func (r *recovery) openVerifiedIndex() error {
 		return err
 	}
 	stored, err := decodeSummary(value)
+	if err == nil {
+		stored.repacking, err = readRepacking(r.index.DB)
+	}
 	switch {
 	case err != nil:
 		return err

@@ -25,6 +25,10 @@ func (s *Store) scanTable(t log.Table, start, end string, visit func(string, []r
 		return err
 	}
 	defer v.Release()
+	return s.scanView(v, t, start, end, visit)
+}
+
+func (s *Store) scanView(v view, t log.Table, start, end string, visit func(string, []revisioned.Record) (string, bool)) error {
 	upperBound := appendIndexKey(nil, t+1, "")
 	if end != "" {
 		upperBound = appendIndexKey(upperBound[:0], t, end)

@@ -42,8 +42,12 @@ func appendIndexValue(b []byte, records []revisioned.Record) []byte {
 	return b
 }
 
-// decodeIndexValue appends to records. Their headers alias value.
+// decodeIndexValue appends to records. Their headers may alias value.
 func decodeIndexValue(records []revisioned.Record, value []byte) ([]revisioned.Record, error) {
+	if isPackedRow(value) {
+		record, err := unpackRow(value)
+		return append(records, record), err
+	}
 	decoder := wire.NewDecoder(value)
 	for decoder.Len() > 0 {
 		record := log.DecodeRecord(decoder)
@@ -100,6 +104,8 @@ type summary struct {
 	// usage is sorted, and immutable once the summary is published.
 	usage    []segmentUsage
 	accounts accounts
+	// repacking is stored in a row of its own.
+	repacking repacking
 	// replacedRowBytes sums the rows that this run has made obsolete. It is not stored.
 	replacedRowBytes int64
 }

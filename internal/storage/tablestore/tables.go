@@ -24,6 +24,24 @@ func (a Tables) Scan(t log.Table, start, end string, visit func(key string, reco
 	return a.store.scanTable(t, start, end, visit)
 }
 
+// ScanDerived is Scan for the rows of log.ParentTable from start on, whose keys end with an ExtentID. A row that
+// mayBeObsolete belongs to an extent that has changed since the last checkpoint, which would have deleted it.
+func (a Tables) ScanDerived(start string, visit func(key string, mayBeObsolete bool) (seekTo string, more bool)) error {
+	s := a.store
+	v, err := s.acquireView()
+	if err != nil {
+		return err
+	}
+	defer v.Release()
+	return s.scanView(v, log.ParentTable, start, "", func(key string, _ []revisioned.Record) (string, bool) {
+		extentKey := key[len(key)-len(ExtentID{}):]
+		s.mutex.Lock()
+		hasChanged := v.frozen.getOperations(log.ExtentTable, extentKey) != nil || v.active.getOperations(log.ExtentTable, extentKey) != nil
+		s.mutex.Unlock()
+		return visit(key, hasChanged)
+	})
+}
+
 // GetState is Store.State.
 func (a Tables) GetState(name string) []byte { return a.store.State(name) }
 

@@ -49,7 +49,7 @@ func TestSeededDiskOpensWithAllRows(t *testing.T) {
 	d := NewDisk(testSet, 9, store.Volume.Salt())
 	require.NoError(t, store.Close())
 
-	require.NoError(t, d.WriteIndex(directory, NewIndexOptions()))
+	require.NoError(t, d.WriteIndex(directory, format.Newest, NewIndexOptions()))
 	segment := d.ListFiles()[0]
 	content := make([]byte, segment.Size)
 	const readSize = 100_003 // Most reads begin within an entry.
@@ -67,6 +67,7 @@ func TestSeededDiskOpensWithAllRows(t *testing.T) {
 	}()
 	require.Equal(t, "value", string(store.State("earlier")))
 	require.EqualValues(t, testSet.Count, store.Stats().RecordCount)
+	require.Less(t, store.Stats().IndexBytes/uint64(testSet.Count), uint64(120), "bytes of the index per object, with its extents")
 	var objectBytes int64
 	for index := range testSet.Count {
 		name := recordname.FormatObject(Bucket, testSet.FormatKey(index))

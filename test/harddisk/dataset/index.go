@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"skerry/internal/cli/bench/seeded"
+	"skerry/internal/format"
 	"skerry/internal/object/codec"
 	"skerry/internal/storage/index"
 	"skerry/internal/storage/log"
@@ -102,13 +103,14 @@ func NewIndexOptions() *pebble.Options {
 }
 
 // WriteIndex adds the rows and the segments of d to the closed disk in directory, whose log begins at ComputeLogEnd.
-func (d *Disk) WriteIndex(directory string, options *pebble.Options) error {
+func (d *Disk) WriteIndex(directory string, version format.Version, options *pebble.Options) error {
 	var spans []log.Span
 	for segment, end := range d.Ends {
 		start := computeSegmentStart(segment)
 		spans = append(spans, log.Span{Start: start, End: start + uint64(end.Log)})
 	}
 	loader := tablestore.NewBulkLoader(directory, options, spans, codec.MeasureRecord, shardstore.DescribeExtent)
+	loader.PacksRows = version >= format.Version5
 	var tasks []func(*tablestore.RowWriter)
 	for _, kind := range d.listRowKinds() {
 		for logIndexes := range slices.Chunk(kind.logIndexes, kind.taskSize) {

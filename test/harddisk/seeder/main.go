@@ -18,6 +18,7 @@ import (
 
 	"skerry/internal/cli/bench/seeded"
 	"skerry/internal/config"
+	"skerry/internal/format"
 	"skerry/internal/format/recordname"
 	"skerry/internal/object/codec"
 	"skerry/internal/storage/disk"
@@ -92,15 +93,16 @@ func (c *writeCommand) Run() error {
 	}
 	var position int
 	var salt uint64
+	var version format.Version
 	err = useStore(c.Directory, func(store *disk.Store) error {
-		position, salt = store.Identity().Position, store.Volume.Salt()
+		position, salt, version = store.Identity().Position, store.Volume.Salt(), store.FormatVersion()
 		return store.SetState(sweepStateName, nil)
 	})
 	if err != nil {
 		return err
 	}
 	seededDisk := dataset.NewDisk(c.getSet(), position, salt)
-	if err := seededDisk.WriteIndex(c.Directory, options); err != nil {
+	if err := seededDisk.WriteIndex(c.Directory, version, options); err != nil {
 		return err
 	}
 	output := bufio.NewWriter(os.Stdout)

@@ -154,6 +154,10 @@ var mutations = []mutation{
 		test: "storage/tablestore:TestPrefetchedRowsFollowConcurrentWrites",
 	},
 	{
+		name: "packed-row-is-verified", directory: "storage/tablestore", function: "areRecordsEqual",
+		replacement: "return true", test: "storage/tablestore:TestRowsOfObjectsArePackedAndEveryRowIsRestored",
+	},
+	{
 		name: "prefetch-beside-checkpoint", directory: "storage/tablestore", function: "addPrefetchedRow",
 		original: "indexKey[1:]) == nil", replacement: "indexKey[1:]) == nil || true",
 		test: "storage/tablestore:TestPrefetchedRowsFollowConcurrentWrites",
