@@ -29,7 +29,8 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Disk: 30 minutes with all background work](disk-long-run.md)
 - [Disk: an overload that sustained itself](disk-overload.md)
 - [Disk: index block size, and 50 million records](disk-index-blocks.md)
-- [Index: compression](index-compression.md)
+- [Index: compression and packed rows](index-compression.md)
+- [Index: when it exceeds the memory](index-beyond-memory.md)
 - [Disk lifecycle and the cluster state](disk-lifecycle.md)
 - [Disk: writes that neither block nor read the index](disk-overlay.md)
 - [Disk: one seek per commit](disk-prewritten-log.md)

@@ -1,6 +1,6 @@
 # Disk: reading the index before serving
 
-Status: current.
+Status: current, except for [an index that is too large](index-beyond-memory.md).
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# Index: compression
+# Index: compression and packed rows
 
 Status: current.
 
@@ -37,6 +37,37 @@ Half of a Zstandard lookup is garbage collection: without cgo, Pebble creates a 
 - **Blocks stay at 16 KiB.** Twice the size saves 4% and nearly doubles the lookup.
 
 The previous release has the same Pebble, and reads both codecs. So compression needs no format version.
+
+## Packed rows
+
+The seeded data set of the full-size run showed what remained. These are 500,000 to a million objects, scaled to 50 million.
+
+| Kind of row | Bytes each | GB |
+|---|--:|--:|
+| Records | 106 | 5.30 |
+| Extents, by ID | 56 | 0.79 |
+| Extents, in physical order | 18 to 25 | 0.28 |
+| Extents, by parent | 17 for a part, 44 otherwise | 0.38 |
+| Archived changes, one per four records; now one per 64 | 56 | 0.70; 0.04 |
+
+We had planned to remove the placeholders of extents. All three of their rows are about 0.35 GB (calculated), and garbage collection relies on them. The records were the larger gain.
+
+| Encoding of a record | Bytes |
+|---|--:|
+| Plain | 106.0 |
+| Binary ETag | 99.8 |
+| Also without the three repetitions of the size, and with the constant fields together | 87.4 |
+| Also the low bytes of token, time, log position and request number beside the ETag, and their high bytes together | 82.4 |
+| The checksum beside the ETag too | 82.6 |
+| **As built,** with the fields that the prototype dropped | **84.7** |
+
+The audit had expected 14% from a binary ETag and no request list. Most of the gain is from the order instead: a match costs Zstandard about 3 bytes,
+and the plain row alternates between random and constant bytes a dozen times.
+
+The storage layer must not know the header of a record, so the packer only guesses its layout, unpacks its own output, and keeps the plain row if that differs.
+A test builds its rows with the real encoders, and fails if they are no longer packed. Pebble has no compaction filter, so checkpoints rewrite the older rows, in key order.
+
+A lookup now costs more, so the garbage collector's scan by parent no longer verifies each row with one. It does so only for an extent that has changed since the last checkpoint.
 
 ## Existing tables
 

@@ -2,6 +2,7 @@ package kv_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,7 +70,22 @@ func TestReadsNeedNoSeeksWithHalfOfTheIndexInMemory(t *testing.T) {
 			}
 		}
 		t.Logf("seekCount=%d", countSeeks()-previousCount)
-		// Five disks look each key up. Those that only grant a lock outside a partition cannot replace one that would seek.
-		require.Less(t, countSeeks()-previousCount, uint64(readCount/2))
+		// Five disks look each key up, twice. Without refusals that takes over 400 seeks.
+		require.Less(t, countSeeks()-previousCount, uint64(readCount))
+
+		previousCount = countSeeks()
+		var names []string
+		for request := (record.ScanRequest{Prefix: recordname.FormatObject("bucket", ""), Limit: 10}); len(names) <= keyCount; {
+			request.StartAt = slices.Max(append(names, "")) + "\x00"
+			entries, _, err := c.Nodes[0].Records.Scan(t.Context(), request)
+			require.NoError(t, err)
+			require.NotEmpty(t, entries)
+			for _, entry := range entries {
+				names = append(names, entry.Key.Name)
+			}
+		}
+		require.Len(t, slices.Compact(names), keyCount+1)
+		t.Logf("seekCount=%d for scans", countSeeks()-previousCount)
+		require.Less(t, countSeeks()-previousCount, uint64(readCount))
 	})
 }

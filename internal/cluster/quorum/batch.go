@@ -76,11 +76,14 @@ func (b *Batch) getMessage(server int) *batchMessage {
 	return message
 }
 
-// Send sends the messages, whose handler is registered under method.
-func (b *Batch) Send(t *transport.Transport, class transport.Class, method rpc.Method) {
+// Send sends the messages. method and memoryMethod are the batched forms of Plan.Method and Plan.MemoryMethod.
+func (b *Batch) Send(t *transport.Transport, class transport.Class, method, memoryMethod rpc.Method) {
 	for _, message := range b.messages {
-		owner := message.calls[0].round.plan.Owner
-		options := transport.CallOptions{Class: class, Method: method, Timeout: defaultReplyTimeout, Owner: owner}
+		first := message.calls[0]
+		options := transport.CallOptions{Class: class, Method: method, Timeout: defaultReplyTimeout, Owner: first.round.plan.Owner}
+		if first.round.set.hasMemoryMethods(first.position) {
+			options.Method = memoryMethod
+		}
 		t.StartCall(message.server, options, message.handleReply, message.encoded)
 		buffer.Put(message.encoded)
 	}

@@ -38,10 +38,12 @@ const (
 	ScanBatch      Method = 27
 )
 
-// GrantLock for a read lock, and ValidateRecord, that a disk refuses instead of seeking.
+// ScanRecords, ScanBatch, GrantLock for a read lock, and ValidateRecord, which a disk refuses instead of seeking.
 const (
-	GrantFromMemory    Method = 38
-	ValidateFromMemory Method = 39
+	ScanFromMemory      Method = 36
+	ScanBatchFromMemory Method = 37
+	GrantFromMemory     Method = 38
+	ValidateFromMemory  Method = 39
 )
 
 // A gateway's request to a key's holder, in package kv/forward, its refusals, in kv/sendtime, and its intents, in kv/intent.

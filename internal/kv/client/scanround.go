@@ -80,6 +80,7 @@ func (c *Client) fetchPages(ctx context.Context, scans []*setScan, pageSize int,
 // fetchPagesInBatch makes one attempt, with one message per server.
 func (c *Client) fetchPagesInBatch(ctx context.Context, scans []*setScan, asksSpare bool) (failed []*setScan) {
 	plan := c.planScan(ctx, rpc.ScanRecords, scans[0].set.ValidationQuorum())
+	plan.MemoryMethod = rpc.ScanFromMemory
 	if asksSpare {
 		plan.Initial++
 	}
@@ -95,7 +96,7 @@ func (c *Client) fetchPagesInBatch(ctx context.Context, scans []*setScan, asksSp
 			pending.Done()
 		})
 	}
-	batch.Send(scans[0].set.Transport, plan.Class, rpc.ScanBatch)
+	batch.Send(scans[0].set.Transport, plan.Class, rpc.ScanBatch, rpc.ScanBatchFromMemory)
 	pending.Wait()
 	for index, scan := range scans {
 		if rounds[index].result.Err == nil {
@@ -119,7 +120,11 @@ func (c *Client) fetchPage(ctx context.Context, scan *setScan, isStrict bool) er
 			// Also find an unacknowledged write on few disks, which cannot be resolved once its scope stays closed.
 			r.awaited = scan.set.ResponsivePositions
 		}
-		r.result = r.round.Run(scan.set, c.planScan(ctx, rpc.ScanRecords, diskCount), r)
+		plan := c.planScan(ctx, rpc.ScanRecords, diskCount)
+		if !isStrict {
+			plan.MemoryMethod = rpc.ScanFromMemory
+		}
+		r.result = r.round.Run(scan.set, plan, r)
 		if r.result.Err == nil {
 			scan.setPage(r)
 		}

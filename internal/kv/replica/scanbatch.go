@@ -17,9 +17,12 @@ import (
 // cost less than waking further threads, but the seeks of several disks must overlap.
 const parallelScanDelay = time.Millisecond
 
+type answerFunc func(*voter.Voter, *message.ScanRequest) ([]byte, error)
+
 // scanBatch is a request of rpc.ScanBatch in progress.
 type scanBatch struct {
 	request                     *transport.Request
+	answer                      answerFunc
 	scans                       []batchedScan
 	startedCount, finishedCount atomic.Int32
 }
@@ -33,13 +36,13 @@ type batchedScan struct {
 	err   error
 }
 
-func (g *Registry) handleScanBatch(request *transport.Request) {
+func (g *Registry) handleScanBatch(request *transport.Request, answer answerFunc) {
 	scans, err := g.decodeScanBatch(request)
 	if err != nil {
 		request.Fail(err)
 		return
 	}
-	batch := &scanBatch{request: request, scans: scans}
+	batch := &scanBatch{request: request, answer: answer, scans: scans}
 	g.workers.Go(func() {
 		timer := time.AfterFunc(parallelScanDelay, func() {
 			for range len(scans) - int(batch.startedCount.Load()) {
@@ -86,7 +89,7 @@ func (b *scanBatch) runScans() {
 		scan := &b.scans[index]
 		scan.err = errcode.NotVoting
 		if scan.replica != nil {
-			scan.reply, scan.err = scan.replica.voter.AnswerScan(scan.request)
+			scan.reply, scan.err = b.answer(scan.replica.voter, scan.request)
 		}
 		if int(b.finishedCount.Add(1)) == len(b.scans) {
 			b.sendReply()

@@ -32,6 +32,7 @@ func ListHandlers() map[rpc.Method]func(*Voter, Call, []byte) error {
 		rpc.ScanRecords:    (*Voter).handleScan,
 		rpc.RepairRecord:   (*Voter).handleRepair,
 
+		rpc.ScanFromMemory:     forbidSeeks((*Voter).handleScan),
 		rpc.GrantFromMemory:    forbidSeeks((*Voter).handleGrant),
 		rpc.ValidateFromMemory: forbidSeeks((*Voter).handleValidate),
 	}
@@ -51,7 +52,7 @@ type Call struct {
 	Digest  uint64
 	Epochs  diskset.DiskEpochs // taken before the request is executed
 	Sender  int                // position of the sender's disk, or -1
-	// forbidsSeeks makes loadKey return errcode.IndexNotCached instead of seeking.
+	// forbidsSeeks makes a lookup or a scan return errcode.IndexNotCached instead of seeking.
 	forbidsSeeks bool
 }
 

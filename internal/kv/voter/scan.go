@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -11,6 +12,7 @@ import (
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
+	"skerry/internal/storage/index"
 )
 
 const (
@@ -22,10 +24,24 @@ const (
 
 func (v *Voter) handleScan(c Call, body []byte) error {
 	request, err := message.DecodeScanRequest(body)
+	answer := v.AnswerScan
+	if c.forbidsSeeks {
+		answer = v.AnswerScanFromMemory
+	}
 	if err == nil {
-		v.Serve(c, func() ([]byte, error) { return v.AnswerScan(request) })
+		v.Serve(c, func() ([]byte, error) { return answer(request) })
 	}
 	return err
+}
+
+// AnswerScanFromMemory is AnswerScan, but returns errcode.IndexNotCached instead of reading rows from a hard disk.
+func (v *Voter) AnswerScanFromMemory(request *message.ScanRequest) (reply []byte, err error) {
+	index.RunWithoutSeeks(func() { reply, err = v.AnswerScan(request) })
+	if errors.Is(err, errcode.IndexNotCached) {
+		buffer.Put(reply)
+		return nil, err
+	}
+	return reply, err
 }
 
 // AnswerScan returns the reply to request, in a buffer from buffer.Get.

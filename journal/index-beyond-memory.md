@@ -1,0 +1,56 @@
+# Index: when it exceeds the memory
+
+Status: current.
+
+## Problem
+
+With half of the index cached, the fault's p99 was 934 ms instead of 98. At the full count, where 8726206 has memory for about half, index lookups took 52% of each disk's time even without a fault.
+
+| Reader | Seeks with half of the rows in memory (calculated) |
+|---|---|
+| A cold GET or HEAD | 2.5, because five disks look the key up. All disks kept their newest tables, and so the same half |
+| A LIST | 2.5 or more in each of 36 sets |
+| A new key | None while the table's filter is in memory, which nothing ensured |
+| The compaction of the log | 0.5 for each entry, paced to 15 a second, and up to as many again in the next checkpoint |
+| Scans and Pebble's compactions | One for each MiB, with the priority of a client's read. They also displaced the resident pages |
+
+## Reads
+
+Sixteen disks with half of the index each have eight copies of every row in memory, and a read needs five. So reads need no seek at all, if they find those disks.
+
+| Option | Result |
+|---|---|
+| Choose the disks by a hash of the key | Not built. A block has 100 adjacent keys, so every disk would still need every block |
+| Each disk reports the key ranges that it keeps | Not built. It is a plan, not a fact: it misses the block cache, and what the kernel has evicted |
+| A disk refuses a read for which it would seek, and the round asks the next | Chosen. It changes no quorum, and costs nothing while the index fits |
+
+A round asks a disk that has refused again, and lets it seek, only when no other is left. Each disk keeps a range of the records that starts at its position times the golden ratio,
+after the filters, the upper levels and the rows of extents. Those have no substitute on another disk. Below 5/16, the seeks return gradually.
+
+Pebble cannot read "from cache only", and passes no context to its files.
+
+| Way to tell the filesystem | Result |
+|---|---|
+| Fail every uncached read, and let each caller load the block and repeat | Not built. One forgotten caller, such as Pebble's own statistics, would take the disk offline |
+| Lock the goroutine to its thread, and keep a flag by thread ID | Not built. A system call for each lookup, and thread handoffs in the simulation |
+| A read that is about to seek looks for a marker function on its stack | Chosen. It is unusual, but stateless, and if Pebble ever reads on another goroutine, the read merely seeks |
+
+In `TestReadsNeedNoSeeksWithHalfOfTheIndexInMemory`, 200 reads of 100 cold keys take 11 to 24 seeks, with one server stopped.
+
+**What still seeks.** The holder needs its own row to find the body, which is half a seek for each cold GET. A write lock cannot be asked for twice, because a disk fences the repeated token.
+A read lock outside the holder's partition asks four disks only for the grant, so that eleven remain to report; with such keys alone the test took 62 seeks.
+Replacing an old row costs each disk that lacks it a seek in its checkpoint.
+
+**Wrong guess.** The first version replaced every refusal, also that of a validation's spare request, and so forced seeks that no quorum needed: 70 instead of 62.
+
+## The compaction of the log
+
+Pacing cannot fix a seek per entry. When an entry's row is not in memory, the compactor now collects the keys of up to 131,072 entries, of this and the following segments, and reads their rows in order with one iterator.
+Pebble then reads ahead, so the cost is bounded by one pass over the uncached part. The rows are kept until the checkpoint that replaces them.
+
+With memory for a tenth of an index of 10,000 random keys, one segment of 3,900 entries took 39 seeks and 1.1 s of modelled time. At 50 million records with half in memory, a pass reads at most 2.5 GB
+in 2,500 reads. That is 3,000 entries for each second of disk time instead of 160, or 240 a second within the share of maintenance (calculated).
+
+Recording the dead entries at each checkpoint was the alternative. It spares only their lookups: a live entry's row must be rewritten, and that needs its content.
+
+Sequential readers now use the class of maintenance. While the index is too large, they also drop the pages that they had to read.
