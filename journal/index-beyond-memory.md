@@ -35,7 +35,7 @@ Pebble cannot read "from cache only", and passes no context to its files.
 | Lock the goroutine to its thread, and keep a flag by thread ID | Not built. A system call for each lookup, and thread handoffs in the simulation |
 | A read that is about to seek looks for a marker function on its stack | Chosen. It is unusual, but stateless, and if Pebble ever reads on another goroutine, the read merely seeks |
 
-In `TestReadsNeedNoSeeksWithHalfOfTheIndexInMemory`, 200 reads of 100 cold keys take 11 to 24 seeks, with one server stopped.
+In `TestReadsNeedNoSeeksWithHalfOfTheIndexInMemory`, 200 reads of 100 cold keys take 11 to 24 seeks, with one server stopped, and 256 without the refusals. Listing all 500 keys takes 2 to 15.
 
 **What still seeks.** The holder needs its own row to find the body, which is half a seek for each cold GET. A write lock cannot be asked for twice, because a disk fences the repeated token.
 A read lock outside the holder's partition asks four disks only for the grant, so that eleven remain to report; with such keys alone the test took 62 seeks.
@@ -48,7 +48,8 @@ Replacing an old row costs each disk that lacks it a seek in its checkpoint.
 Pacing cannot fix a seek per entry. When an entry's row is not in memory, the compactor now collects the keys of up to 131,072 entries, of this and the following segments, and reads their rows in order with one iterator.
 Pebble then reads ahead, so the cost is bounded by one pass over the uncached part. The rows are kept until the checkpoint that replaces them.
 
-With memory for a tenth of an index of 10,000 random keys, one segment of 3,900 entries took 39 seeks and 1.1 s of modelled time. At 50 million records with half in memory, a pass reads at most 2.5 GB
+With memory for a tenth of an index of 10,000 random keys, 32 segments with 600 entries took 37 seeks instead of 537. Our first test had one segment of 3,900 entries,
+and showed 39 instead of 51: its keys were so dense that Pebble already read ahead, which a batch of a large disk never is. At 50 million records with half in memory, a pass reads at most 2.5 GB
 in 2,500 reads. That is 3,000 entries for each second of disk time instead of 160, or 240 a second within the share of maintenance (calculated).
 
 Recording the dead entries at each checkpoint was the alternative. It spares only their lookups: a live entry's row must be rewritten, and that needs its content.

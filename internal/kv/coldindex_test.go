@@ -70,7 +70,7 @@ func TestReadsNeedNoSeeksWithHalfOfTheIndexInMemory(t *testing.T) {
 			}
 		}
 		t.Logf("seekCount=%d", countSeeks()-previousCount)
-		// Five disks look each key up, twice. Without refusals that takes over 400 seeks.
+		// Five disks look each key up, twice. Without refusals that takes about 250 seeks.
 		require.Less(t, countSeeks()-previousCount, uint64(readCount))
 
 		previousCount = countSeeks()

@@ -36,8 +36,8 @@ func (s *Store) ReportDamagedSegment(position uint64) { s.reportDamagedSegment(p
 
 func (s *Store) PostponeCompaction(start uint64) { s.postponeCompaction(start, false) }
 
-func (s *Store) CompactSegment(bounds log.Span) error {
-	return (&compactor{store: s}).compactSegments([]log.Span{bounds})
+func (s *Store) CompactSegment(bounds ...log.Span) error {
+	return (&compactor{store: s}).compactSegments(bounds)
 }
 
 // CompactTail compacts the entries in the last size bytes of bounds, a whole segment.

@@ -13,12 +13,14 @@ import (
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
+	"skerry/internal/storage/log"
 	"skerry/internal/testutil/modeldisk"
 	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testdisk"
 )
 
-// uncachedKeyCount records fill about 700 blocks of the index, and several segments.
+// uncachedKeyCount records fill about 700 blocks of the index. As in a batch of a large disk, the keys of one segment
+// are too far apart there for read-ahead.
 const uncachedKeyCount = 10_000
 
 func putLongRecord(f *testdisk.Fixture, index int, token uint64) {
@@ -44,8 +46,17 @@ func runWithUncachedIndex(t *testing.T, test func(*testing.T, *testdisk.Fixture)
 		test(t, f)
 	}, func(options *disk.Options) {
 		fs := modeldisk.Mount(vfs.NewMem(), map[string]*modeldisk.Disk{options.Directory: model})
-		*options = disk.Options{FS: fs, Directory: options.Directory, Cache: cache, SegmentSize: 4 << 20, IndexMemoryBytes: 1 << 20}
+		*options = disk.Options{FS: fs, Directory: options.Directory, Cache: cache, SegmentSize: 16 << 10, IndexMemoryBytes: 1 << 20}
 	}, testdisk.UseHardDisk, testdisk.UseMasterKey)
+}
+
+// compactFirstSegments compacts about 600 entries.
+func compactFirstSegments(f *testdisk.Fixture) error {
+	var selected []log.Span
+	for _, segment := range f.Log.ListSegments()[:32] {
+		selected = append(selected, segment.Span)
+	}
+	return f.CompactSegment(selected...)
 }
 
 func TestLookupFromMemoryRefusesInsteadOfSeeking(t *testing.T) {
@@ -63,7 +74,7 @@ func TestLookupFromMemoryRefusesInsteadOfSeeking(t *testing.T) {
 			return count
 		}
 		startTime := time.Now()
-		require.InDelta(t, 950, countRefusals(0), 49)
+		require.InDelta(t, 900, countRefusals(0), 90)
 		require.Less(t, countRefusals(uncachedKeyCount), 30, "expected the filters to answer for absent keys")
 		require.Zero(t, time.Since(startTime))
 		require.NoError(t, f.Err())
@@ -73,16 +84,16 @@ func TestLookupFromMemoryRefusesInsteadOfSeeking(t *testing.T) {
 func TestCompactionReadsAnUncachedIndexSequentially(t *testing.T) {
 	runWithUncachedIndex(t, func(t *testing.T, f *testdisk.Fixture) {
 		previousCount, startTime := f.Stats().IndexSeeks, time.Now()
-		require.NoError(t, f.CompactSegment(f.Log.FindSegment(0).Span))
+		require.NoError(t, compactFirstSegments(f))
 		t.Logf("seekCount=%d duration=%v", f.Stats().IndexSeeks-previousCount, time.Since(startTime))
-		require.Less(t, f.Stats().IndexSeeks-previousCount, uint64(50))
+		require.Less(t, f.Stats().IndexSeeks-previousCount, uint64(100))
 	})
 }
 
 func TestPrefetchedRowsFollowConcurrentWrites(t *testing.T) {
 	runWithUncachedIndex(t, func(t *testing.T, f *testdisk.Fixture) {
 		isCompacted := make(chan bool, 1)
-		go func() { isCompacted <- assert.NoError(t, f.CompactSegment(f.Log.FindSegment(0).Span)) }()
+		go func() { isCompacted <- assert.NoError(t, compactFirstSegments(f)) }()
 		random, tokens := rand.New(rand.NewPCG(1, 2)), map[int]uint64{}
 		requireLatestTokens := func() {
 			for index, token := range tokens {
@@ -93,7 +104,7 @@ func TestPrefetchedRowsFollowConcurrentWrites(t *testing.T) {
 			}
 		}
 		for token := uint64(2); len(isCompacted) == 0; token++ {
-			// The first segment has these keys, and their rows are spread over the whole index.
+			// The first segments have these keys, and their rows are spread over the whole index.
 			for range 50 {
 				index := random.IntN(200)
 				tokens[index] = token
