@@ -41,9 +41,12 @@ func testRollingUpgradeAndRollback(t *testing.T, older string) {
 	newer := cluster.FindBinary(t)
 	c := cluster.New(t, cluster.Options{Binary: older, DisksPerServer: 2})
 	l := startLoad(t, c, createKey(t, c, "read-write"), "")
+	buckets := &bucketChanger{t: t, cluster: c}
+	buckets.changeThroughEachServer()
 
 	c.Binary = newer
 	l.restartServers(0, 2)
+	buckets.changeThroughEachServer()
 	requireProtocols(t, c, map[string]format.Protocol{"server1": format.OldestProtocol, "server2": format.NewestProtocol})
 	// An error keeps its code in both protocol versions.
 	requireRefusal(t, c, "invalid request: "+c.DiskPath(1, 0)+" holds a formatted disk", "disk", "replace", "server1", c.DiskPath(1, 0))
@@ -53,6 +56,7 @@ func testRollingUpgradeAndRollback(t *testing.T, older string) {
 	c.ReplaceDisk(1, 1)
 	runCommand(t, c, "status", "--wait-healthy", "50s")
 	l.restartServers(1, 3)
+	buckets.changeThroughEachServer()
 	requireRefusal(t, c, "not confirmed", "upgrade", "finalize")
 	// The older release must be able to read what the newer one creates before finalizing.
 	key := createKey(t, c, "read-only")
@@ -63,6 +67,7 @@ func testRollingUpgradeAndRollback(t *testing.T, older string) {
 	c.Binary = older
 	l.restartServers(c.ListServers()...)
 	requireAccepted(t, c, key)
+	buckets.changeThroughEachServer()
 
 	c.Binary = newer
 	l.restartServers(c.ListServers()...)
@@ -71,6 +76,7 @@ func testRollingUpgradeAndRollback(t *testing.T, older string) {
 		require.Contains(t, output, fmt.Sprintf("finalized at format version %d", format.Newest))
 		l.waitForRequests()
 	}
+	buckets.changeThroughEachServer()
 	l.restartServer(1, func() {
 		directory := filepath.Dir(c.DiskPath(1, 0))
 		expected := describeFiles(t, directory)
