@@ -164,7 +164,7 @@ class ScenarioRun:
                 break
             time.sleep(0.2)
         self.port_guard.close()
-        return (Outcome.ERROR, "no result before the timeout") if self.results.empty() else self.results.get()
+        return (Outcome.SETUP_ERROR, "no result before the timeout") if self.results.empty() else self.results.get()
 
 
 def run_scenarios(names: list[str], binary: Path, source_directory: Path, job_count: int) -> dict[str, Outcome]:
