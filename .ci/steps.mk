@@ -1,7 +1,7 @@
 # The steps of .ci/run. Each recipe is one Bash script.
 
 # These have timeouts in real time, or delay a step that has. The other steps get only the processor time that these leave.
-real_time_steps := build build-static test rollback race race-servers regression-scenarios open-bug-scenarios
+real_time_steps := build build-static build-releases test rollback race race-servers regression-scenarios open-bug-scenarios
 background_steps := lint-go lint-python typecheck-python build-race build-simulation race-virtual-time transfer \
 	mutations-by-tests mutations-by-seeds slot-move-seeds machine-move-seeds seeds determinism vet tidy format-go
 steps := $(real_time_steps) $(background_steps)
@@ -13,6 +13,9 @@ virtual_time_packages := $(shell grep -rlF --include=main_test.go 'virtualtime.M
 unchecked_python_files := $(addprefix ./test/clients/testdata/,boto3_operations.py deltalake_appends.py pyarrow_files.py) \
 	$(addprefix ./test/harddisk/,clusters.py disks.py disturbances.py features.py healing.py processes.py scenarios.py seek-model.py soak.py)
 python_files := $(filter-out $(unchecked_python_files),$(shell find . -name '*.py'))
+# The scenarios would otherwise build these one by one, within their timeouts.
+releases := 8726206 071869f
+$(foreach commit,$(releases),$(eval export BINARY_$(commit) := $(BUILD_DIRECTORY)/$(commit)/skerry))
 # Two steps of the simulation run at a time, and a seed takes up to 4 GiB.
 export JOBS := $(shell echo $$(($(core_count) < 16 ? $(core_count) : $(core_count) / 2)))
 race_package_count := $(shell echo $$((($(core_count) + 2) / 3)))
@@ -28,7 +31,7 @@ all: $(steps)
 # The order of a whole run. Concurrent builds would compile the same packages twice, and real-time steps would slow each other.
 ifeq ($(MAKECMDGOALS),)
 vet lint-go transfer mutations-by-tests build-static: build
-rollback: build-static
+build-releases: build-static
 race: test build-race
 race-servers open-bug-scenarios: test
 race-virtual-time: build-race
@@ -47,6 +50,12 @@ build-static:
 
 build-race:
 	go build -race -o "$$BUILD_DIRECTORY/skerry-race" ./cmd/skerry
+
+build-releases:
+	for commit in $(releases); do
+		git archive --prefix="$$commit/" "$$commit" | tar -x -C "$$BUILD_DIRECTORY"
+		CGO_ENABLED=0 go -C "$$BUILD_DIRECTORY/$$commit" build -buildvcs=false ./cmd/skerry
+	done
 
 # `go test` does not build the simulation's deterministic runtime.
 build-simulation:
@@ -83,11 +92,9 @@ test: build
 	go test -timeout 30m ./...
 
 # Only the real previous release shows that it can read what this tree writes before an upgrade is finalized.
-rollback: build
+rollback: build build-releases
 	export SKERRY_TEST_BINARY=$$BUILD_DIRECTORY/skerry
-	git archive --prefix=release/ 8726206 | tar -x -C "$$BUILD_DIRECTORY"
-	CGO_ENABLED=0 go -C "$$BUILD_DIRECTORY/release" build -buildvcs=false ./cmd/skerry
-	go test ./test/compatibility -run Version4Release -version4-binary "$$BUILD_DIRECTORY/release/skerry"
+	go test ./test/compatibility -run Version4Release -version4-binary "$$BINARY_8726206"
 
 # The omitted packages of test/ run their servers as processes without the race detector.
 race: build
@@ -112,7 +119,7 @@ transfer:
 regression-scenarios: build-static
 	test/scenarios/run.py --binary "$$BUILD_DIRECTORY/skerry-static" --regressions --jobs $(regression_scenario_count)
 
-open-bug-scenarios: build-static
+open-bug-scenarios: build-static build-releases
 	test/scenarios/run.py --binary "$$BUILD_DIRECTORY/skerry-static" --expected-failures --unattended --jobs $(scenario_count)
 
 seeds:
