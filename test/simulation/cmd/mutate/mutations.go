@@ -110,7 +110,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "frozen-clock", directory: "base/stall", function: "AdvanceTo",
-		replacement: "return", violations: "reordering",
+		replacement: "return", test: "kv:TestWriteFromBeforeAFreezeIsRefused",
 	},
 	{
 		name: "late-write-predecessor", directory: "kv/protocol", function: "MayReplace",
