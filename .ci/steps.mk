@@ -1,7 +1,7 @@
 # The steps of .ci/run. Each recipe is one Bash script.
 
 # These have timeouts in real time, or delay a step that has. The other steps get only the processor time that these leave.
-real_time_steps := build build-static build-releases test rollback race race-servers regression-scenarios open-bug-scenarios
+real_time_steps := build build-static build-releases test rollback newest-haproxy race race-servers regression-scenarios open-bug-scenarios
 background_steps := lint-go lint-python typecheck-python build-race build-simulation race-virtual-time transfer \
 	mutations-by-tests mutations-by-seeds slot-move-seeds machine-move-seeds seeds determinism vet tidy format-go
 steps := $(real_time_steps) $(background_steps)
@@ -32,6 +32,7 @@ all: $(steps)
 ifeq ($(MAKECMDGOALS),)
 vet lint-go transfer mutations-by-tests build-static: build
 build-releases: build-static
+newest-haproxy: rollback
 race: test build-race
 race-servers open-bug-scenarios: test
 race-virtual-time: build-race
@@ -95,6 +96,12 @@ test: build
 rollback: build build-releases
 	export SKERRY_TEST_BINARY=$$BUILD_DIRECTORY/skerry
 	go test ./test/compatibility -run Version4Release -version4-binary "$$BINARY_8726206"
+
+# The step test uses Debian's HAProxy, which is the oldest supported one.
+newest-haproxy: build
+	scripts/install-newest-haproxy.sh "$$BUILD_DIRECTORY/haproxy"
+	export SKERRY_TEST_BINARY=$$BUILD_DIRECTORY/skerry PATH=$$BUILD_DIRECTORY/haproxy/bin:$$PATH
+	go test -count 1 ./test/clients ./test/faults -run 'Proxy|RollingRestart'
 
 # The omitted packages of test/ run their servers as processes without the race detector.
 race: build
