@@ -44,10 +44,18 @@ func (s *Store) Recover(verifyExtents ExtentVerifier) error {
 		MaxBytes: s.options.IndexMemoryBytes, GetAccess: getRowAccess, Position: s.volume.Identity().Position,
 	})
 	r := &recovery{Store: s, verifyExtents: verifyExtents}
-	for _, step := range []func() error{
-		r.loadCatalog, r.bindFlash, r.loadSegments, r.preloadIndex, r.loadIndex, r.preloadIndex,
-		r.discardTornTail, r.replayLog, r.dropLostExtents, r.recoverState, r.startRun,
-	} {
+	if err := runSteps(r.loadCatalog, r.bindFlash, r.loadSegments); err != nil {
+		return err
+	}
+	err := runSteps(r.preloadIndex, r.loadIndex, r.preloadIndex, r.discardTornTail, r.replayLog, r.dropLostExtents, r.recoverState, r.startRun)
+	if device.IsOutOfSpace(err) && !s.volume.HasBallast() && s.volume.GetIndexSpace().IsLow() {
+		return errors.Join(err, r.releaseIndexSpace())
+	}
+	return err
+}
+
+func runSteps(steps ...func() error) error {
+	for _, step := range steps {
 		if err := step(); err != nil {
 			return err
 		}

@@ -1,12 +1,16 @@
 package tablestore_test
 
 import (
+	"errors"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format/revisioned"
+	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testdisk"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -61,4 +65,52 @@ func TestScatteredDeletionsRegainSpaceOfLessThanOneSegment(t *testing.T) {
 		require.Less(t, f.Log.GetSize(), int64(keyCount*sizes.shardSize*2/3))
 		sizes.requireRecords(f, order[keyCount/2:])
 	})
+}
+
+// Commit 071869f could leave a disk with neither a free block nor a ballast, or with too little space for the rows of its replay.
+func TestDiskWithoutSpaceToStartRebuildsItsIndex(t *testing.T) {
+	const keyCount, headerSize = 2500, 2000
+	for _, test := range []struct {
+		name             string
+		freeBytes        int64
+		isCheckpointLost bool
+	}{{"no free block", 0, false}, {"no space for the replay", 1 << 20, true}} {
+		t.Run(test.name, func(t *testing.T) {
+			virtualtime.Test(t, func(t *testing.T) {
+				f, fs := openDiskWithCapacity(t, 200<<20)
+				getHeader := func(index int, token uint64) []byte {
+					return testbytes.Generate(int(token)*keyCount+index, headerSize)
+				}
+				const lastToken = 2
+				for token := uint64(1); token <= lastToken; token++ {
+					if token == lastToken {
+						require.NoError(t, f.Checkpoint())
+					}
+					for index := range keyCount {
+						record := revisioned.Record{Revision: revisioned.Revision{Token: token}, Flags: revisioned.Marked, Header: getHeader(index, token)}
+						require.NoError(t, retryMutation(f, func() error {
+							_, err := f.Put(testdisk.FormatScatteredKey(index), record, nil, nil)
+							return err
+						}))
+					}
+				}
+				require.NoError(t, f.Log.Sync(t.Context()))
+				if test.isCheckpointLost {
+					_ = f.Volume.Device.Stop(errors.New("crash"))
+				}
+				_ = f.Close() // It fails after the crash.
+				fs.SetFreeBytes(test.freeBytes)
+
+				_, err := disk.Open(f.Options)
+				require.ErrorIs(t, err, syscall.ENOSPC)
+				f.Open()
+				for index := range keyCount {
+					records, err := f.Get(testdisk.FormatScatteredKey(index))
+					require.NoError(t, err)
+					require.Len(t, records, 1)
+					require.Equal(t, getHeader(index, lastToken), records[0].Header)
+				}
+			})
+		})
+	}
 }

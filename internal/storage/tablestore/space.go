@@ -2,9 +2,13 @@ package tablestore
 
 import (
 	"errors"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/revisioned"
+	"skerry/internal/storage/device"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/pagecache"
 	"skerry/internal/storage/volume"
@@ -101,16 +105,59 @@ func (s *Store) estimateObsoleteIndexBytesLocked() int64 {
 // compaction. A rebuild needs none, but takes the disk offline. So it is limited to a short log, of which
 // deletions free too little by themselves.
 func (s *Store) needsIndexRebuild() bool {
-	const maxLogBytesPerIndexByte = 4
 	space := s.volume.GetIndexSpace()
 	if !space.IsExhausted() || !s.index.LacksCompactionSpace() || s.device.LacksSpace.Load() {
 		return false
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isLogShort := s.log.GetSize() <= maxLogBytesPerIndexByte*min(s.indexTableBytes, volume.MaxIndexCompactionBytes)
-	isLogIntact := !s.history.logIncomplete && len(s.damage.segments) == 0
-	return isLogShort && isLogIntact && s.estimateObsoleteIndexBytesLocked() > max(space.GetHeldReserve()/8, minObsoleteIndexBytes)
+	return s.mayRebuildIndexLocked(s.indexTableBytes) && s.estimateObsoleteIndexBytesLocked() > max(space.GetHeldReserve()/8, minObsoleteIndexBytes)
+}
+
+// mayRebuildIndexLocked reports whether the log is short, and reproduces the index, which has indexBytes.
+func (s *Store) mayRebuildIndexLocked(indexBytes int64) bool {
+	const maxLogBytesPerIndexByte = 4
+	isLogShort := s.log.GetSize() <= maxLogBytesPerIndexByte*min(indexBytes, volume.MaxIndexCompactionBytes)
+	return isLogShort && !s.history.logIncomplete && len(s.damage.segments) == 0
+}
+
+// releaseIndexSpace follows a recovery that had no space although the ballast was gone. It deletes the tables of the index, so that
+// the next Open rebuilds it. The new index is smaller, because it has no obsolete rows and no archived changes, and is compressed.
+func (r *recovery) releaseIndexSpace() error {
+	const minIndexBytes = 4 << 20
+	fs, directory := r.device.FS, r.volume.ResolvePath(volume.IndexDirectory)
+	names, err := fs.List(directory)
+	if err != nil {
+		return err
+	}
+	var paths []string
+	var indexBytes int64
+	for _, name := range names {
+		path := fs.PathJoin(directory, name)
+		if info, err := fs.Stat(path); err == nil && strings.HasSuffix(name, ".sst") {
+			paths, indexBytes = append(paths, path), indexBytes+info.Size()
+		}
+	}
+	r.mutex.Lock()
+	mayRebuild := r.mayRebuildIndexLocked(indexBytes)
+	r.mutex.Unlock()
+	if !mayRebuild || indexBytes < minIndexBytes || r.catalog.lossDetected || r.catalog.rebuildingIndex {
+		return nil
+	}
+	r.volume.Logger.Warn("deleting the index, because the disk has no space to start", "indexBytes", indexBytes)
+	r.CloseIndex()
+	// Unlike the catalog, the empty marker needs no free block.
+	marker, err := fs.Create(r.volume.ResolvePath(volume.IndexDamagedFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(marker.Close(), device.SyncDirectory(fs, directory)); err != nil {
+		return err
+	}
+	for _, path := range paths {
+		err = errors.Join(err, device.IgnoreNotExist(fs.Remove(path)))
+	}
+	return err
 }
 
 // measureIndex updates the sizes of the index, which compactions change between checkpoints.

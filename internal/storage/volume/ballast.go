@@ -2,6 +2,7 @@ package volume
 
 import (
 	"errors"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -65,6 +66,12 @@ func (v *Volume) shrinkBallast() error {
 		return v.ReleaseBallast()
 	}
 	return nil
+}
+
+// HasBallast reports whether ReleaseBallast may free space.
+func (v *Volume) HasBallast() bool {
+	_, err := v.Device.StoredFS.Stat(v.ResolvePath(ballastFile))
+	return !errors.Is(err, os.ErrNotExist)
 }
 
 // ReleaseBallast deletes the ballast, if there is one. ManageSpace must not be running on another goroutine.
