@@ -133,6 +133,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Flaky in-process tests](flaky-tests.md)
 - [Flaky tests of real processes](flaky-process-tests.md)
 - [Flaky test of pre-written segments](flaky-prewrite-test.md)
+- [The duration of CI](ci-schedule.md)
 - [The earlier forms of loosened tests](loosened-tests.md)
 
 ## Measurements
@@ -178,6 +179,8 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A failed disk delayed garbage collection](failed-disk-delayed-collection.md)
 - [A fatal error in Pebble blocked its caller](pebble-fatal-error.md)
 - [A format erased another program's files](format-erased-foreign-files.md)
+- [A deleted table counted twice as free space](bugs/deleted-table-counted-twice.md)
+- [A disk that an earlier release had filled could not start](bugs/no-space-to-start.md)
 - [A full disk spent the space that deletions need](full-disk-reserve.md)
 - [A full repair queue dropped the reports of corrupt inline shards](queue-overflow-dropped-inline-shards.md)
 - [A growth reported missing disks in a healthy set](growth-reports-missing-disks.md)
