@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"context"
 	"errors"
 
 	"skerry/internal/api/admission"
@@ -14,9 +15,20 @@ import (
 // connection limit bounds the memory of such bodies.
 const maxSmallBytes = object.MaxInlineBytes
 
+// reservation is the capacity that a request holds.
+type reservation struct {
+	ticket   admission.Ticket
+	transfer *admission.Transfer // nil unless a body is being streamed
+	isBulk   bool                // see Observation.Bulk
+
+	connection            *httpserver.Connection // nil unless a Server accepted the request
+	isConnectionActive    bool
+	isConnectionStreaming bool
+}
+
 // admit waits until the request may execute.
 func (r *request) admit() (err error) {
-	if err := r.activateConnection(); err != nil {
+	if err := r.activateConnection(r.ctx); err != nil {
 		return err
 	}
 	size := r.http.ContentLength
@@ -60,16 +72,16 @@ func (r *request) watchUploadedKey() (stop func()) {
 }
 
 // reserveBuffers replaces what the request holds with byteCount bytes of pool.
-func (r *request) reserveBuffers(pool admission.Pool, byteCount int64) error {
-	r.releaseTicket()
-	r.observation.Bulk = true
-	return r.ticket.ReserveBuffers(r.ctx, pool, byteCount)
+func (v *reservation) reserveBuffers(ctx context.Context, pool admission.Pool, byteCount int64) error {
+	v.releaseTicket()
+	v.isBulk = true
+	return v.ticket.ReserveBuffers(ctx, pool, byteCount)
 }
 
 // startTransfer is reserveBuffers for a body that is streamed at the rate of the client.
 func (r *request) startTransfer(pool admission.Pool, byteCount int64) (err error) {
 	r.releaseTicket()
-	r.observation.Bulk = true
+	r.isBulk = true
 	if r.connection != nil {
 		if err := r.connection.StartTransfer(); err != nil {
 			return err
@@ -81,28 +93,28 @@ func (r *request) startTransfer(pool admission.Pool, byteCount int64) (err error
 	return err
 }
 
-func (r *request) releaseTicket() {
-	r.ticket.Release()
-	r.transfer = nil
-	if r.isConnectionStreaming {
-		r.isConnectionStreaming = false
-		r.connection.FinishTransfer()
+func (v *reservation) releaseTicket() {
+	v.ticket.Release()
+	v.transfer = nil
+	if v.isConnectionStreaming {
+		v.isConnectionStreaming = false
+		v.connection.FinishTransfer()
 	}
 }
 
-func (r *request) activateConnection() error {
-	if r.connection == nil {
+func (v *reservation) activateConnection(ctx context.Context) error {
+	if v.connection == nil {
 		return nil
 	}
-	err := r.connection.Activate(fair.GetOwner(r.ctx))
-	r.isConnectionActive = err == nil
+	err := v.connection.Activate(fair.GetOwner(ctx))
+	v.isConnectionActive = err == nil
 	return err
 }
 
-func (r *request) deactivateConnection() {
-	if r.isConnectionActive {
-		r.isConnectionActive = false
-		r.connection.Deactivate()
+func (v *reservation) deactivateConnection() {
+	if v.isConnectionActive {
+		v.isConnectionActive = false
+		v.connection.Deactivate()
 	}
 }
 

@@ -30,7 +30,7 @@ func (r *request) recordAuditEntry() {
 // auditRunningDownload records a download that lasts for runningDownloadDelay, so that a crash cannot conceal it.
 func (r *request) auditRunningDownload() (cancel func()) {
 	log := r.options.Audit
-	if log == nil || !log.RecordsAllRequests() || !r.observation.Bulk {
+	if log == nil || !log.RecordsAllRequests() || !r.isBulk {
 		return func() {}
 	}
 	entry := r.buildAuditEntry()

@@ -18,17 +18,17 @@ import (
 const checksumElementPrefix = "Checksum"
 
 // parseDeclaredAlgorithm reads the two headers that can name the checksum algorithm.
-func (r *request) parseDeclaredAlgorithm() (codec.ChecksumAlgorithm, error) {
-	name := r.header.Get(s3header.ChecksumAlgorithmHeader)
-	sdkName := r.header.Get(s3header.SDKAlgorithmHeader)
+func (a *arguments) parseDeclaredAlgorithm() (codec.ChecksumAlgorithm, error) {
+	name := a.header.Get(s3header.ChecksumAlgorithmHeader)
+	sdkName := a.header.Get(s3header.SDKAlgorithmHeader)
 	if name != "" && sdkName != "" && !strings.EqualFold(name, sdkName) {
 		return codec.ChecksumNone, fmt.Errorf("%w: declared both checksum algorithms %q and %q", s3error.ErrInvalidRequest, name, sdkName)
 	}
 	return s3header.ParseAlgorithm(cmp.Or(name, sdkName))
 }
 
-func (r *request) parseChecksumType() (codec.ChecksumType, error) {
-	switch checksumType := codec.ChecksumType(strings.ToUpper(r.header.Get(s3header.ChecksumTypeHeader))); checksumType {
+func (a *arguments) parseChecksumType() (codec.ChecksumType, error) {
+	switch checksumType := codec.ChecksumType(strings.ToUpper(a.header.Get(s3header.ChecksumTypeHeader))); checksumType {
 	case "", codec.ChecksumComposite, codec.ChecksumFullObject:
 		return checksumType, nil
 	default:
@@ -37,16 +37,16 @@ func (r *request) parseChecksumType() (codec.ChecksumType, error) {
 }
 
 // attachChecksum sets the checksum algorithm of body and the source of its expected value.
-func (r *request) attachChecksum(body *object.Body, trailer http.Header) error {
-	declared, err := r.parseDeclaredAlgorithm()
+func (a *arguments) attachChecksum(body *object.Body, trailer http.Header) error {
+	declared, err := a.parseDeclaredAlgorithm()
 	if err != nil {
 		return err
 	}
-	expected, err := s3header.ParseChecksumHeader(r.header)
+	expected, err := s3header.ParseChecksumHeader(a.header)
 	if err != nil {
 		return err
 	}
-	trailerName := http.CanonicalHeaderKey(r.header.Get(trailerHeader))
+	trailerName := http.CanonicalHeaderKey(a.header.Get(trailerHeader))
 	switch {
 	case trailerName == "" && expected.Algorithm == codec.ChecksumNone:
 		body.Algorithm = declared
@@ -78,10 +78,10 @@ func parseTrailerChecksum(trailer http.Header, name string) ([]byte, error) {
 	return checksum.Value, err
 }
 
-func (r *request) setChecksumHeaders(checksum codec.Checksum, checksumType codec.ChecksumType) {
+func (w *response) setChecksumHeaders(checksum codec.Checksum, checksumType codec.ChecksumType) {
 	if checksum.Algorithm != codec.ChecksumNone {
-		r.setHeader(strings.ToLower(s3header.ChecksumHeaderPrefix+checksum.Algorithm.String()), checksum.String())
-		r.setHeader(s3header.ChecksumTypeHeader, string(checksumType))
+		w.setHeader(strings.ToLower(s3header.ChecksumHeaderPrefix+checksum.Algorithm.String()), checksum.String())
+		w.setHeader(s3header.ChecksumTypeHeader, string(checksumType))
 	}
 }
 

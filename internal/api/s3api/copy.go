@@ -89,11 +89,11 @@ func (r *request) admitCopy() (object.CopySource, error) {
 	if err := r.authorizeAction(policy.GetObject, source.Bucket, source.Key); err != nil {
 		return source, err
 	}
-	return source, r.reserveBuffers(admission.Uploads, admission.TransferReservationBytes)
+	return source, r.reserveBuffers(r.ctx, admission.Uploads, admission.TransferReservationBytes)
 }
 
-func (r *request) parseDirective(name string) (replace bool, err error) {
-	value := r.header.Get(name)
+func (a *arguments) parseDirective(name string) (replace bool, err error) {
+	value := a.header.Get(name)
 	if value != "" && value != "COPY" && value != "REPLACE" {
 		return false, fmt.Errorf("%w: %s %q is neither COPY nor REPLACE", s3error.ErrInvalidArgument, name, value)
 	}

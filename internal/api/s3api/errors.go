@@ -39,11 +39,11 @@ func (r *request) reportError(err error) apierror.Error {
 }
 
 // findFailedCondition returns the header that caused a 412, or "" if the request has several conditions.
-func (r *request) findFailedCondition(status int) (condition string) {
+func (a *arguments) findFailedCondition(status int) (condition string) {
 	if status != http.StatusPreconditionFailed {
 		return ""
 	}
-	for name := range r.http.Header {
+	for name := range a.header {
 		if strings.HasPrefix(name, "If-") || strings.HasPrefix(name, "X-Amz-Copy-Source-If-") {
 			if condition != "" {
 				return ""

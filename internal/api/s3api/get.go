@@ -59,44 +59,44 @@ func (r *request) selectBytes(readObject func(context.Context, object.GetRequest
 	return result, err
 }
 
-func (r *request) parseGetRequest() (read object.GetRequest, err error) {
+func (a *arguments) parseGetRequest() (read object.GetRequest, err error) {
 	read = object.GetRequest{
-		Bucket:    r.bucket,
-		Key:       r.key,
-		Range:     s3header.ParseRange(r.header.Get("Range")),
-		Condition: s3header.ParseReadCondition(r.header, ""),
+		Bucket:    a.bucket,
+		Key:       a.key,
+		Range:     s3header.ParseRange(a.header.Get("Range")),
+		Condition: s3header.ParseReadCondition(a.header, ""),
 	}
-	if r.query.Has("partNumber") {
-		read.PartNumber, err = r.parsePartNumber()
+	if a.query.Has("partNumber") {
+		read.PartNumber, err = a.parsePartNumber()
 	}
 	return read, err
 }
 
 // matchesIfRange reports whether a resumed download still refers to this version.
-func (r *request) matchesIfRange(info *codec.Info) bool {
-	validator := r.header.Get("If-Range")
+func (a *arguments) matchesIfRange(info *codec.Info) bool {
+	validator := a.header.Get("If-Range")
 	return validator == "" || validator == quoteETag(info.ETag) || validator == formatHTTPTime(info.ModTime)
 }
 
 func formatHTTPTime(t time.Time) string { return t.UTC().Format(http.TimeFormat) }
 
 // handleReadError handles the failures whose response describes the object.
-func (r *request) handleReadError(info *codec.Info, err error) error {
+func (w *response) handleReadError(info *codec.Info, err error) error {
 	switch {
 	case errors.Is(err, s3error.ErrNotModified):
-		r.setValidatorHeaders(info)
-		r.setHeader("Cache-Control", info.CacheControl)
-		r.setHeader("Expires", info.Expires)
-		return r.writeEmpty(http.StatusNotModified, nil)
+		w.setValidatorHeaders(info)
+		w.setHeader("Cache-Control", info.CacheControl)
+		w.setHeader("Expires", info.Expires)
+		return w.writeEmpty(http.StatusNotModified, nil)
 	case errors.Is(err, s3error.ErrInvalidRange):
-		r.setHeader("Content-Range", "bytes */"+strconv.FormatInt(info.Size, 10))
+		w.setHeader("Content-Range", "bytes */"+strconv.FormatInt(info.Size, 10))
 	}
 	return err
 }
 
-func (r *request) setValidatorHeaders(info *codec.Info) {
-	r.setHeader("ETag", quoteETag(info.ETag))
-	r.setHeader("Last-Modified", formatHTTPTime(info.ModTime))
+func (w *response) setValidatorHeaders(info *codec.Info) {
+	w.setHeader("ETag", quoteETag(info.ETag))
+	w.setHeader("Last-Modified", formatHTTPTime(info.ModTime))
 }
 
 func (r *request) setObjectHeaders(result *object.Object) (status int, err error) {

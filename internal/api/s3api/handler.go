@@ -119,7 +119,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
 	}
 	r.recordAuditEntry()
 	if h.options.Observe != nil {
-		r.observation.Operation = r.operation.name
+		r.observation.Operation, r.observation.Bulk = r.operation.name, r.isBulk
 		r.observation.Duration = time.Since(r.started)
 		r.observation.BytesReceived = r.body.receivedBytes
 		h.options.Observe(r.observation)

@@ -199,15 +199,3 @@ func isCommonParameter(name string) bool {
 
 // isHeaderParameter reports whether boto3 repeats the signed header of this name in a Version 2 URL.
 func isHeaderParameter(name string) bool { return name == "content-type" || name == "content-md5" }
-
-// parseBoolean parses the query parameter name, which is false by default.
-func (r *request) parseBoolean(name string) (bool, error) {
-	switch text := r.query.Get(name); strings.ToLower(text) {
-	case "true":
-		return true, nil
-	case "", "false":
-		return false, nil
-	default:
-		return false, fmt.Errorf("%w: %s=%q, expected true or false", s3error.ErrInvalidArgument, name, text)
-	}
-}

@@ -31,27 +31,27 @@ func runWithKeepAlive[Result any](r *request, execute func() (Result, error)) (R
 	return execute()
 }
 
-func (r *request) sendKeepAlive(ctx context.Context) {
-	if !clock.Sleep(ctx, keepAliveDelay-time.Since(r.started)) {
+func (w *response) sendKeepAlive(ctx context.Context) {
+	if !clock.Sleep(ctx, keepAliveDelay-time.Since(w.started)) {
 		return
 	}
-	r.isKeptAlive = true
-	r.bodyStatus = http.StatusOK
-	r.setHeader("Content-Type", xmlContentType)
-	_, err := io.WriteString(r, xml.Header)
+	w.isKeptAlive = true
+	w.bodyStatus = http.StatusOK
+	w.setHeader("Content-Type", xmlContentType)
+	_, err := io.WriteString(w, xml.Header)
 	for err == nil && clock.Sleep(ctx, keepAliveInterval) {
-		_, err = io.WriteString(r, " ")
+		_, err = io.WriteString(w, " ")
 	}
 }
 
 // finishKeepAlive sends the document of a response whose status line is already sent.
-func (r *request) finishKeepAlive(status int, document []byte) error {
-	r.observation.Status = status
-	_, err := r.Write(bytes.TrimPrefix(document, []byte(xml.Header)))
-	if status != http.StatusOK && r.connection != nil {
+func (w *response) finishKeepAlive(status int, document []byte) error {
+	w.observation.Status = status
+	_, err := w.Write(bytes.TrimPrefix(document, []byte(xml.Header)))
+	if status != http.StatusOK && w.held.connection != nil {
 		// A client that checks only the status, such as curl, would report a success.
 		// A response without its final chunk is a failure at the level of HTTP.
-		return cmp.Or(err, r.connection.Close())
+		return cmp.Or(err, w.held.connection.Close())
 	}
 	return err
 }

@@ -187,13 +187,13 @@ func trimPage(objects []codec.Summary, prefixes []string, nextMarker string) ([]
 	return objects, prefixes, nextMarker
 }
 
-func (r *request) parseListArguments(limitName string) (page listPage, limit int, err error) {
-	page.EncodingType = r.query.Get("encoding-type")
+func (a *arguments) parseListArguments(limitName string) (page listPage, limit int, err error) {
+	page.EncodingType = a.query.Get("encoding-type")
 	if page.EncodingType != "" && page.EncodingType != "url" {
 		return page, 0, fmt.Errorf("%w: encoding-type=%q, expected url", s3error.ErrInvalidArgument, page.EncodingType)
 	}
-	page.Prefix, page.Delimiter = page.encodeKey(r.query.Get("prefix")), page.encodeKey(r.query.Get("delimiter"))
-	limit, err = parsePageSize(limitName, r.query.Get(limitName))
+	page.Prefix, page.Delimiter = page.encodeKey(a.query.Get("prefix")), page.encodeKey(a.query.Get("delimiter"))
+	limit, err = parsePageSize(limitName, a.query.Get(limitName))
 	return page, limit, err
 }
 

@@ -58,8 +58,8 @@ type listUploadsResult struct {
 	Uploads []uploadEntry `xml:"Upload"`
 }
 
-func (r *request) getUploadRef() recordname.UploadRef {
-	return recordname.UploadRef{Bucket: r.bucket, Key: r.key, UploadID: r.query.Get("uploadId")}
+func (a *arguments) getUploadRef() recordname.UploadRef {
+	return recordname.UploadRef{Bucket: a.bucket, Key: a.key, UploadID: a.query.Get("uploadId")}
 }
 
 func (r *request) createUpload() error {

@@ -33,8 +33,8 @@ type permission struct {
 
 // authorizer decides what one authenticated request may do.
 type authorizer struct {
-	accessKey *access.Key
-	query     url.Values // has the values of conditions
+	accessKey       *access.Key
+	conditionValues url.Values
 }
 
 // authorize is the only function that grants access.
@@ -56,7 +56,7 @@ func (a authorizer) authorize(needed permission) error {
 		}
 		return newDenial("the policy of access key %s does not allow %s on every key that starts with %q", a.accessKey.ID, needed.action, needed.bucket+"/"+needed.key)
 	}
-	evaluated := policy.Request{Action: needed.action, Bucket: needed.bucket, Key: needed.key, Prefix: a.query.Get("prefix"), Delimiter: a.query.Get("delimiter")}
+	evaluated := policy.Request{Action: needed.action, Bucket: needed.bucket, Key: needed.key, Prefix: a.conditionValues.Get("prefix"), Delimiter: a.conditionValues.Get("delimiter")}
 	if a.accessKey.Policy.Allows(evaluated) {
 		return nil
 	}

@@ -42,11 +42,11 @@ func (r *request) putObject() error {
 }
 
 // parseDestination parses the arguments that PutObject and CopyObject share.
-func (r *request) parseDestination() (metadata codec.Metadata, condition object.Condition, err error) {
-	if metadata, err = s3header.ParseMetadata(r.header); err == nil {
-		condition, err = s3header.ParseWriteCondition(r.header)
+func (a *arguments) parseDestination() (metadata codec.Metadata, condition object.Condition, err error) {
+	if metadata, err = s3header.ParseMetadata(a.header); err == nil {
+		condition, err = s3header.ParseWriteCondition(a.header)
 	}
-	return metadata, condition, cmp.Or(checkNewKey(r.key), err)
+	return metadata, condition, cmp.Or(checkNewKey(a.key), err)
 }
 
 // checkNewKey applies only to uploads, because earlier releases have stored keys that are not UTF-8.
@@ -57,8 +57,8 @@ func checkNewKey(key string) error {
 	return nil
 }
 
-func (r *request) writeUploadResult(etag string, checksum codec.Checksum, checksumType codec.ChecksumType) {
-	r.setHeader("ETag", quoteETag(etag))
-	r.setChecksumHeaders(checksum, checksumType)
-	r.writeHeader(http.StatusOK)
+func (w *response) writeUploadResult(etag string, checksum codec.Checksum, checksumType codec.ChecksumType) {
+	w.setHeader("ETag", quoteETag(etag))
+	w.setChecksumHeaders(checksum, checksumType)
+	w.writeHeader(http.StatusOK)
 }

@@ -4,57 +4,37 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"skerry/internal/api/admission"
 	"skerry/internal/api/httpserver"
 	"skerry/internal/api/s3header"
 	"skerry/internal/api/sigv4"
 	"skerry/internal/base/stall"
-	"skerry/internal/object/codec"
-	"skerry/internal/object/s3error"
 )
 
-// request is the state of one S3 request and its response.
+// request executes one S3 request. Its embedded parts do one job each.
 type request struct {
 	*Handler
-	ctx         context.Context
-	http        *http.Request
-	header      http.Header
-	query       url.Values
-	bucket, key string
-	id          string
-	started     time.Time
-	sentAfter   time.Duration // see httpserver.Connection.StartRequest
-
+	ctx       context.Context
+	http      *http.Request
 	operation *operation
+	sentAfter time.Duration // see httpserver.Connection.StartRequest
 
 	authorization sigv4.Authorization
-	authorizer
 	// hasUnconfirmedKey is true while a read has not passed confirmAccessKey.
 	hasUnconfirmedKey bool
 
-	audit    auditDetails
-	ticket   admission.Ticket
-	transfer *admission.Transfer // nil unless a body is being streamed
-	body     bodyReader
-
-	writer                http.ResponseWriter
-	connection            *httpserver.Connection // nil unless a Server accepted the request
-	isConnectionActive    bool
-	isConnectionStreaming bool
-	headerValues          []string    // backs the response header's value slices
-	corsHeaders           http.Header // sent with any response
-	isKeptAlive           bool        // sendKeepAlive has sent the response header
-	bodyStatus            int         // sent with the first body bytes
-	observation           Observation // Status is 0 until the response header is sent
+	arguments
+	authorizer
+	reservation
+	response
+	body  bodyReader
+	audit auditDetails
 }
 
 func newRequest(h *Handler, w http.ResponseWriter, httpRequest *http.Request) *request {
@@ -68,27 +48,23 @@ func newRequest(h *Handler, w http.ResponseWriter, httpRequest *http.Request) *r
 	if conn != nil {
 		sentAfter = conn.StartRequest()
 	}
-	return &request{
-		Handler:      h,
-		ctx:          httpRequest.Context(),
-		http:         httpRequest,
-		header:       httpRequest.Header,
-		id:           strconv.FormatUint(rand.Uint64()|1<<63, 16),
-		started:      time.Now(),
-		sentAfter:    sentAfter,
-		body:         bodyReader{source: httpRequest.Body, connection: conn},
-		ticket:       h.options.Admission.NewTicket(),
-		writer:       w,
-		connection:   conn,
-		headerValues: make([]string, 0, 8),
-		operation:    unknownOperation,
+	r := &request{
+		Handler: h, ctx: httpRequest.Context(), http: httpRequest, operation: unknownOperation, sentAfter: sentAfter,
+		arguments:   arguments{header: httpRequest.Header},
+		reservation: reservation{ticket: h.options.Admission.NewTicket(), connection: conn},
+		body:        bodyReader{source: httpRequest.Body, connection: conn},
 	}
+	r.response = response{
+		writer: w, id: strconv.FormatUint(rand.Uint64()|1<<63, 16), started: time.Now(), isHead: httpRequest.Method == http.MethodHead,
+		held: &r.reservation, confirmer: r, headerValues: make([]string, 0, 8),
+	}
+	return r
 }
 
 func (r *request) serve(hostBucket string) error {
 	r.bucket, r.key = s3header.SplitPath(r.http.URL.Path, hostBucket)
 	if r.http.Method == http.MethodOptions {
-		r.operation = preflightOperation
+		r.operation, r.vary = preflightOperation, preflightOperation.vary
 		return r.servePreflight()
 	}
 	r.prepareCORSHeaders()
@@ -97,7 +73,7 @@ func (r *request) serve(hostBucket string) error {
 	}
 	// The operation is found first so that refused requests are counted under its name.
 	op, routeErr := r.routes.findOperation(r.http, r.bucket, r.key, r.query)
-	if r.operation = op; op.refusal != nil {
+	if r.operation, r.vary = op, op.vary; op.refusal != nil {
 		return op.refusal
 	}
 	var arrival *stall.Arrival
@@ -158,7 +134,7 @@ func (r *request) authenticate(hostBucket string) (err error) {
 		if err != nil {
 			return "", err
 		}
-		r.authorizer = authorizer{accessKey: key, query: r.query}
+		r.authorizer = authorizer{accessKey: key, conditionValues: r.query}
 		return string(key.Secret), nil
 	})
 	if r.accessKey != nil {
@@ -199,31 +175,4 @@ func (r *request) releaseResources() {
 	r.releaseTicket()
 	r.deactivateConnection()
 	r.body.releaseBuffer()
-}
-
-// parseCount parses the non-negative integer parameter name. Empty text gives defaultValue.
-func parseCount(name, text string, defaultValue int) (int, error) {
-	if text == "" {
-		return defaultValue, nil
-	}
-	count, err := strconv.ParseUint(text, 10, strconv.IntSize-1)
-	if err != nil {
-		return 0, fmt.Errorf("%w: %s=%q is not a non-negative integer", s3error.ErrInvalidArgument, name, text)
-	}
-	return int(count), nil
-}
-
-// parsePageSize parses the parameter name and limits it to one page.
-func parsePageSize(name, text string) (int, error) {
-	count, err := parseCount(name, text, codec.MaxPageEntries)
-	return min(count, codec.MaxPageEntries), err
-}
-
-func (r *request) parsePartNumber() (int, error) {
-	text := r.query.Get("partNumber")
-	number, err := strconv.Atoi(text)
-	if err != nil || number < 1 || number > codec.MaxPartCount {
-		return 0, fmt.Errorf("%w: partNumber=%q is not an integer from 1 to %d", s3error.ErrInvalidArgument, text, codec.MaxPartCount)
-	}
-	return number, nil
 }

@@ -12,70 +12,88 @@ import (
 
 var errClientDisconnected = errors.New("the client stopped receiving the response")
 
+// response writes the answer to one request.
+type response struct {
+	writer  http.ResponseWriter
+	id      string
+	started time.Time
+	isHead  bool
+	held    *reservation
+	// confirmer must agree before any result is sent.
+	confirmer interface{ confirmAccessKey() error }
+
+	headerValues []string    // backs the header's value slices
+	vary         string      // sent with any status
+	corsHeaders  http.Header // sent with any status
+	isKeptAlive  bool        // sendKeepAlive has sent the header
+	bodyStatus   int         // sent with the first body bytes
+	observation  Observation // Status is 0 until the header is sent
+}
+
 // setHeader sets a response header unless value is empty. It keeps the spelling
 // of name, because htslib looks for "ETag" and not for the canonical "Etag".
-func (r *request) setHeader(name, value string) {
+func (w *response) setHeader(name, value string) {
 	if value == "" {
 		return
 	}
-	r.headerValues = append(r.headerValues, value)
-	end := len(r.headerValues)
-	r.writer.Header()[name] = r.headerValues[end-1 : end : end]
+	w.headerValues = append(w.headerValues, value)
+	end := len(w.headerValues)
+	w.writer.Header()[name] = w.headerValues[end-1 : end : end]
 }
 
 // writeHeader ends the work of a small request: what remains depends on the client.
-func (r *request) writeHeader(status int) {
-	if !r.observation.Bulk {
-		r.ticket.Release()
+func (w *response) writeHeader(status int) {
+	if !w.held.isBulk {
+		w.held.ticket.Release()
 	}
-	r.observation.Status = status
-	r.observation.FirstByte = time.Since(r.started)
-	r.setHeader("X-Amz-Request-Id", r.id)
-	r.setHeader("Vary", r.operation.vary)
-	maps.Copy(r.writer.Header(), r.corsHeaders)
-	if r.connection != nil && r.connection.IsListenerFull() {
-		r.setHeader("Connection", "close")
+	w.observation.Status = status
+	w.observation.FirstByte = time.Since(w.started)
+	w.setHeader("X-Amz-Request-Id", w.id)
+	w.setHeader("Vary", w.vary)
+	maps.Copy(w.writer.Header(), w.corsHeaders)
+	if w.held.connection != nil && w.held.connection.IsListenerFull() {
+		w.setHeader("Connection", "close")
 	}
 	if status == statusClientClosed {
 		// A client that has closed only its sending side still reads the response, and a 4xx would deny that its write may apply.
 		status = http.StatusServiceUnavailable
 	}
-	r.writer.WriteHeader(status)
+	w.writer.WriteHeader(status)
 }
 
 // writeEmpty sends status without a body if err is nil. It returns err.
-func (r *request) writeEmpty(status int, err error) error {
-	err = cmp.Or(r.confirmAccessKey(), err)
+func (w *response) writeEmpty(status int, err error) error {
+	err = cmp.Or(w.confirmer.confirmAccessKey(), err)
 	if err == nil {
-		r.writeHeader(status)
+		w.writeHeader(status)
 	}
 	return err
 }
 
-func (r *request) writeEncodedXML(status int, encoded []byte) error {
-	if r.isKeptAlive {
-		return r.finishKeepAlive(status, encoded)
+func (w *response) writeEncodedXML(status int, encoded []byte) error {
+	if w.isKeptAlive {
+		return w.finishKeepAlive(status, encoded)
 	}
-	r.setHeader("Content-Type", xmlContentType)
-	r.setHeader("Content-Length", strconv.Itoa(len(encoded)))
-	r.bodyStatus = status
-	_, err := r.Write(encoded)
+	w.setHeader("Content-Type", xmlContentType)
+	w.setHeader("Content-Length", strconv.Itoa(len(encoded)))
+	w.bodyStatus = status
+	_, err := w.Write(encoded)
 	return err
 }
 
 // Write sends body bytes at once. The header, with bodyStatus, waits
 // for the first of them, so an earlier failure still gets an error response.
-func (r *request) Write(p []byte) (n int, err error) {
-	if r.observation.Status == 0 {
-		if err := r.confirmAccessKey(); err != nil {
+func (w *response) Write(p []byte) (n int, err error) {
+	if w.observation.Status == 0 {
+		if err := w.confirmer.confirmAccessKey(); err != nil {
 			return 0, err
 		}
-		r.writeHeader(r.bodyStatus)
+		w.writeHeader(w.bodyStatus)
 	}
-	r.transfer.DelayIfPreempted()
-	n, err = r.transfer.TrackClientIO(r.writeAndFlush, p)
-	if r.http.Method != http.MethodHead { // net/http discards its body.
-		r.observation.BytesSent += int64(n)
+	w.held.transfer.DelayIfPreempted()
+	n, err = w.held.transfer.TrackClientIO(w.writeAndFlush, p)
+	if !w.isHead { // net/http discards its body.
+		w.observation.BytesSent += int64(n)
 	}
 	if err != nil {
 		return n, fmt.Errorf("%w: %v", errClientDisconnected, err)
@@ -83,7 +101,7 @@ func (r *request) Write(p []byte) (n int, err error) {
 	return n, nil
 }
 
-func (r *request) writeAndFlush(p []byte) (int, error) {
-	n, err := r.writer.Write(p)
-	return n, cmp.Or(err, http.NewResponseController(r.writer).Flush())
+func (w *response) writeAndFlush(p []byte) (int, error) {
+	n, err := w.writer.Write(p)
+	return n, cmp.Or(err, http.NewResponseController(w.writer).Flush())
 }

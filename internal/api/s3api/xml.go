@@ -60,7 +60,7 @@ type documentReader struct {
 func (d *documentReader) Read(p []byte) (int, error) {
 	if d.readBytes > d.reservedBytes {
 		d.reservedBytes = 2 * d.readBytes
-		if err := d.request.reserveBuffers(admission.Documents, d.reservedBytes); err != nil {
+		if err := d.request.reserveBuffers(d.request.ctx, admission.Documents, d.reservedBytes); err != nil {
 			return 0, err
 		}
 	}
@@ -82,7 +82,7 @@ func writeXML[Document any](r *request, rootName string, document Document) erro
 	}
 	r.releaseTicket() // What remains depends on the client.
 	if len(data) > maxUnreservedResponseBytes {
-		r.observation.Bulk = true
+		r.isBulk = true
 		if err := r.ticket.ReserveResponse(r.ctx, int64(len(data))); err != nil {
 			return err
 		}
