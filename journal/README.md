@@ -82,6 +82,9 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Proving that a copy is equal](migration-and-backup.md)
 - [CORS and lifecycle rules](bucket-rules.md)
 - [Many buckets, uploads and parts](large-counts.md)
+- [One cache for bucket configurations](bucket-configuration.md)
+- [Removing the records of deleted buckets](deleted-buckets.md)
+- [Expired access keys](expired-keys.md)
 - [Bucket usage and quotas](bucket-usage.md)
 - [A coordinator for each quota](quota-coordinator.md)
 - [Storing and caching access keys](object-access-keys.md)

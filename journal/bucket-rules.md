@@ -1,6 +1,6 @@
 # CORS and lifecycle rules
 
-Status: current.
+Status: current, except that CORS rules are now [cached](bucket-configuration.md).
 
 Browser viewers could not read from Skerry, and scratch buckets grew until someone emptied them. Both features need a
 document per bucket, and one of them deletes data without a client. The rejected options failed on counterexamples or

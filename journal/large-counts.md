@@ -1,6 +1,6 @@
 # Many buckets, uploads and parts
 
-Status: current.
+Status: current, except for the [cache](bucket-configuration.md) of the expiration header.
 
 The process figures are from 8 servers on tmpfs, on a busy 32-core machine. Only their comparison means anything.
 

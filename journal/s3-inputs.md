@@ -40,3 +40,13 @@ a truncated body and a dropped connection alike. No response can help it. A late
 
 `skerry uploads` listed each bucket and each upload. With 5,000 buckets and 35,000 uploads on four servers of a busy host, that took 14.6 s.
 One scan of each kind of record takes 0.6 s.
+
+## Headers of other operations
+
+Refusing every unused header broke s3fs-fuse and s3cmd, which send `x-amz-metadata-directive` with PutObject and CreateMultipartUpload. Accepting that one name would have left
+the next client to find the next. Ignoring everything, as S3 does, would drop conditions and encryption. `s3api/ignored.go` now lists the headers that promise nothing where they are unused,
+and those that promise nothing on a read. They are removed before the authorization, so an ignored `x-amz-tagging` needs no permission. Unknown headers are still refused.
+
+The first version also ignored a copy source on any PUT without a copy form. A copy to an empty key would then have succeeded as CreateBucket, and a move could have deleted its source.
+
+`mc watch` got a signature error, although its key was valid. STS requests are signed for another service, and forms not in the header. These three are now refused before the authentication.

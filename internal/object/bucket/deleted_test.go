@@ -2,6 +2,7 @@ package bucket_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,7 @@ import (
 	"skerry/internal/api/admin"
 	"skerry/internal/format"
 	"skerry/internal/format/recordname"
+	"skerry/internal/maintenance/heal"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/testobject"
 )
@@ -35,7 +37,7 @@ func TestDeletedBucketLeavesNothingToListAndKeepsItsEpoch(t *testing.T) {
 }
 
 func TestBucketsThatWereDeletedBeforeTheUpgradeAreRemovedAfterIt(t *testing.T) {
-	testobject.RunWithOptions(t, testnode.Options{ServerCount: 4, FormatVersion: format.Version4}, func(f *testobject.Fixture) {
+	testobject.RunWithOptions(t, testnode.Options{ServerCount: 4, FormatVersion: format.Version4, Heal: heal.Settings{UploadExpiry: time.Minute}}, func(f *testobject.Fixture) {
 		require.NoError(f, f.Writer.Buckets.DeleteBucket(f.Ctx, testobject.Bucket))
 		require.NoError(f, f.Writer.Buckets.RemoveDeletedBuckets(f.Ctx, 0))
 		assert.Len(f, f.ScanRecords(recordname.KindBucket), 1)
@@ -43,7 +45,7 @@ func TestBucketsThatWereDeletedBeforeTheUpgradeAreRemovedAfterIt(t *testing.T) {
 
 		require.NoError(f, testobject.GetError(f.Writer.Admin.FinalizeUpgrade(f.Ctx, admin.FinalizeRequest{FormatVersion: format.Newest})))
 		require.NoError(f, f.Writer.Buckets.CreateBucket(f.Ctx, "other"))
-		require.NoError(f, f.Writer.Buckets.RemoveDeletedBuckets(f.Ctx, 0))
+		time.Sleep(3 * time.Minute) // The expiry of uploads runs.
 		assert.Len(f, f.ScanRecords(recordname.KindBucket), 1)
 		require.NoError(f, testobject.GetError(f.Reader.Buckets.GetBucket(f.Ctx, "other")))
 		require.NoError(f, f.Reader.Buckets.CreateBucket(f.Ctx, testobject.Bucket))
