@@ -154,7 +154,7 @@ class Machine:
         for index in self.select_local(indexes):
             self.disks[index].emulated.set_delay(is_enabled)
 
-    def replace_disk(self, index: int) -> None:
+    def exchange_disk(self, index: int) -> None:
         """Its server is stopped meanwhile, so that the old emulator frees its memory first."""
         setup, old = self.setup, self.disks[index]
         self.stop_servers([index])
@@ -165,12 +165,14 @@ class Machine:
         self.set_delay(True, [index])
         self.start_servers([index])
 
-        def submit_replacement() -> bool:
-            with contextlib.suppress(BenchmarkError):
-                run_command(setup.binary, "disk", "replace", "--config", setup.config_path, f"server{index}", old.mount_point)
-            return (old.mount_point / "index").exists()
+    def submit_replacement(self, index: int) -> None:
+        setup, mount_point = self.setup, self.disks[index].mount_point
 
-        if not poll_condition(submit_replacement, 120, interval_seconds=1):
+        def format_disk() -> bool:
+            run_command(setup.binary, "disk", "replace", "--config", setup.config_path, f"server{index}", mount_point, check=False)
+            return (mount_point / "index").exists()
+
+        if not poll_condition(format_disk, 120, interval_seconds=1):
             raise BenchmarkError(f"the disk of server{index} was not replaced within 120 s")
         self.record_disk(index)
 

@@ -117,7 +117,9 @@ class Results:
                 float(total["all"]["rate"]),
                 float(total["all"]["p50_ms"]),
                 f"{format_cell(float(total['worst_p99_ms']))} ({worst})",
-                tuple(float(max((operations[name]["p99_ms"] for name in group if name in operations), default=0)) for group in OPERATION_GROUPS.values()),
+                tuple(
+                    float(max(p99s)) for group in OPERATION_GROUPS.values() if (p99s := [operations[name]["p99_ms"] for name in group if name in operations])
+                ),
                 total["all"]["failed"],
                 report["wrong_answers"],
                 float(report.get("longest_outage", {}).get("seconds", 0)),
@@ -126,7 +128,8 @@ class Results:
 
     def list_healing(self) -> Iterator[Row]:
         for name in self.windows:
-            samples = [event for event in self.select_events("status", name) if "phase" in event["replaced"]]
+            # The first second may show a cached status from before the window.
+            samples = [event for event in self.select_events("status", name) if "phase" in event["replaced"] and event["time"] > self.get_bounds(name)[0] + 1]
             if len(samples) < 2 or all(sample["replaced"]["phase"] == "idle" for sample in samples):
                 continue
             first, last, heal = samples[0], samples[-1], samples[-1]["replaced"]
@@ -204,8 +207,7 @@ def print_report(directory: Path, seeder: Path) -> None:
     print(f"{run['version']}: {run['record_count']:,} records a disk, seed {run['seed']}, {run['rate']} requests/s, {len(events['run'])} machines\n")
     for disk in events["disk"][:1]:
         print(f"Index of a disk: {disk['index_bytes'] / 1e9:.2f} GB, or {disk['index_bytes'] / run['record_count']:.0f} B a record with its extents.")
-    for status in events["status"][-1:]:
-        print(f"At the end, server0 reports {status['index']}.\n")
+    print(f"It may fill {max((status['index']['index_memory_bytes'] for status in events['status']), default=0) / 1e9:.2f} GB of memory.\n")
     print_table(("Phase, seconds", "Half", "90%", "Last", "Last server"), results.list_phases())
     latency_header = (
         "Load",

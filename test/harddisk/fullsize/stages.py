@@ -6,7 +6,7 @@ import gzip
 import shutil
 import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from processes import poll_condition
@@ -16,7 +16,7 @@ from fullsize.client import LIFECYCLE_RULE, PIPELINE, Client
 from fullsize.machine import Machine
 from fullsize.setup import PAUSED_SERVER, REPLACED_SERVER
 
-GENERATOR_START_SECONDS, WARM_UP_SECONDS, FAULT_SECONDS = 4, 5, 30
+GENERATOR_START_SECONDS, WARM_UP_SECONDS, FAULT_SECONDS, INGEST_SECONDS = 4, 5, 30, 60
 FIRST_SCRAPE_SECONDS = 7
 # A request has three attempts of 5 s, and an audit follows the run.
 GENERATOR_END_SECONDS = 60
@@ -80,7 +80,10 @@ class Stages:
             self.client.fetch_status()
             self.client.send_s3_request("PUT", "", {"lifecycle": ""}, LIFECYCLE_RULE)
 
-    def measure_pipeline(self, name: str, seconds: int, is_monitored: bool = True, pauses_server: bool = False) -> None:
+    def measure_pipeline(
+        self, name: str, seconds: int, is_monitored: bool = True, pauses_server: bool = False, begin_healing: Callable[[], None] | None = None
+    ) -> None:
+        """The machine of REPLACED_SERVER calls begin_healing at the start of the window."""
         warm_up_time = int(self.begin_stage(name)) + GENERATOR_START_SECONDS
         start_time, setup = warm_up_time + WARM_UP_SECONDS, self.machine.setup
         trace_path = setup.work_directory / f"{name}.requests"
@@ -94,6 +97,8 @@ class Stages:
             with self.record_window(name):
                 if pauses_server:
                     self.machine.signal_server(PAUSED_SERVER, signal.SIGSTOP)
+                if begin_healing and REPLACED_SERVER in self.machine.disks:
+                    begin_healing()
                 self.barrier.sleep_until(start_time + seconds)
             self.machine.signal_server(PAUSED_SERVER, signal.SIGCONT)
         if self.client:
@@ -111,17 +116,13 @@ class Stages:
             self.measure_pipeline(f"{name}-{number}", FAULT_SECONDS, pauses_server=True)
 
     def modify_replaced_disk(self, name: str, command: str, *arguments: str) -> None:
-        """Restarts REPLACED_SERVER around a command of the seeder."""
+        """Stops REPLACED_SERVER, and runs a command of the seeder on its disk."""
         self.begin_stage(name)
         if REPLACED_SERVER in self.machine.disks:
-            indexes = [REPLACED_SERVER]
-            self.machine.set_delay(False, indexes)
-            self.machine.stop_servers(indexes)
+            self.machine.set_delay(False, [REPLACED_SERVER])
+            self.machine.stop_servers([REPLACED_SERVER])
             self.machine.run_seeder(command, REPLACED_SERVER, *arguments)
-            self.machine.disks[REPLACED_SERVER].remount_filesystem()  # The server's cgroup must pay for its page cache.
-            self.machine.start_servers(indexes)
-            poll_condition(lambda: self.machine.is_ready(REPLACED_SERVER), self.options.start_timeout, interval_seconds=0.2)
-            self.machine.set_delay(True, indexes)
+            self.machine.set_delay(True, [REPLACED_SERVER])
 
     def run_healthy(self) -> None:
         self.measure_pipeline("healthy-unmonitored", FAULT_SECONDS, is_monitored=False)
@@ -132,6 +133,7 @@ class Stages:
         self.modify_replaced_disk("dropping extents", "drop-extents")
         self.begin_stage("waiting for the rebuild")
         self.machine.set_delay(False)  # A real rebuild inspects the records while it copies them.
+        self.machine.start_servers([REPLACED_SERVER])
         if self.client and not self.client.wait_for_status(lambda status: status["replaced"].get("repaired_bytes", 0) > 0, self.options.start_timeout):
             self.events.add_event("error", text="the rebuild of the extents did not begin")
         self.begin_stage("delays on")
@@ -140,17 +142,17 @@ class Stages:
 
     def run_comparison(self) -> None:
         self.modify_replaced_disk("deleting cursors", "forget", CATCH_UP_STATE_NAME)
-        self.measure_pipeline("comparison", self.options.healing_seconds)
+        self.measure_pipeline("comparison", self.options.healing_seconds, begin_healing=lambda: self.machine.start_servers([REPLACED_SERVER]))
 
     def run_records(self) -> None:
         self.begin_stage("replacing the disk")
         if REPLACED_SERVER in self.machine.disks:
-            self.machine.replace_disk(REPLACED_SERVER)
-        self.measure_pipeline("records", self.options.healing_seconds)
+            self.machine.exchange_disk(REPLACED_SERVER)
+        self.measure_pipeline("records", self.options.healing_seconds, begin_healing=lambda: self.machine.submit_replacement(REPLACED_SERVER))
         self.measure_faults("fault-records")
 
     def run_ingest(self) -> None:
-        self.run_closed_loop("ingest", "put --size 64-96 --clients 2000", self.options.healing_seconds, is_seeded=False)
+        self.run_closed_loop("ingest", "put --size 64-96 --clients 2000", INGEST_SECONDS, is_seeded=False)
         self.begin_stage("stopping")
         self.machine.stop_servers()
         for disk in self.machine.disks.values():
