@@ -15,6 +15,9 @@ const (
 	overloadPercent = 150
 	// overloadMargin covers the flush delay, which any busy server adds.
 	overloadMargin = 3 * time.Millisecond
+	// hardDiskMargin is added on a server with hard disks. Another holder lacks its cache and its bodies, so a GET
+	// costs four seeks of 12 ms, whereas the overload delays two round trips. See journal/full-size-run.md.
+	hardDiskMargin = 24 * time.Millisecond
 	// A tick with an excessive round trip adds excessWeight to the score, and any other subtracts 1.
 	// The score therefore grows while more than a third of the ticks are excessive.
 	excessWeight  = 2
@@ -29,6 +32,7 @@ const (
 type overloadDetector struct {
 	score int // belongs to the health monitor
 
+	hasHardDisks    atomic.Bool
 	medianRoundTrip atomic.Int64
 	sheddingEnd     atomic.Int64 // by Detector.stalls
 }
@@ -48,6 +52,9 @@ func (d *overloadDetector) isShedding(now time.Duration) bool {
 func (d *overloadDetector) advanceTick(now, medianRoundTrip time.Duration, load loadSummary) (startsShedding bool) {
 	d.medianRoundTrip.Store(int64(medianRoundTrip))
 	limit := load.typicalRoundTrip*time.Duration(overloadPercent)/100 + overloadMargin
+	if d.hasHardDisks.Load() {
+		limit += hardDiskMargin
+	}
 	if medianRoundTrip > limit {
 		d.score = min(d.score+excessWeight, overloadScore)
 	} else {
@@ -61,6 +68,9 @@ func (d *overloadDetector) advanceTick(now, medianRoundTrip time.Duration, load 
 	d.sheddingEnd.Store(int64(now + sheddingDuration))
 	return !wasShedding
 }
+
+// ReportHardDisk states that this server has a hard disk, which makes it expensive to move its keys.
+func (d *Detector) ReportHardDisk() { d.overload.hasHardDisks.Store(true) }
 
 // updateOverload runs at each tick.
 func (d *Detector) updateOverload() {
