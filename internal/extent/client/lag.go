@@ -57,17 +57,22 @@ func (w *stripeWriter) deactivateStragglers(stripe *stripeWrite, acknowledged di
 			c.sets.Get(w.set).Health[position].RecordFailure()
 			w.deactivate(position, message.ErrDiskTimeout)
 		} else if w.isDurable(acknowledged) {
-			w.chargeSpareDisk(position)
+			w.chargeSpareDisk(position, stripe.round, isAdvancing)
 		}
 	}
 }
 
 // chargeSpareDisk counts one PollInterval in which only this disk held up the stream. It drops the disk
 // once such waits are a third of the time. A shorter wait costs less than the repair of the shard.
-func (w *stripeWriter) chargeSpareDisk(position int) {
+func (w *stripeWriter) chargeSpareDisk(position int, timing round, isAdvancing bool) {
 	stream := &w.streams[position]
 	stream.causedDelay += message.PollInterval
-	isBottleneck := stream.causedDelay > stragglerTimeout+time.Since(w.openedAt)/3
+	allowedDelay := stragglerTimeout + time.Since(w.openedAt)/3
+	if isAdvancing {
+		// The queues of equally busy disks differ by about their length, and a repair would lengthen them all.
+		allowedDelay += max(0, timing.quorumAt.Sub(timing.startedAt))
+	}
+	isBottleneck := stream.causedDelay > allowedDelay
 	if isBottleneck || !w.client.caller.IsResponsive(w.set, position) {
 		w.client.avoidStraggler(w.set, position)
 		w.deactivate(position, message.ErrDiskTimeout)
