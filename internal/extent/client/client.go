@@ -58,7 +58,8 @@ type Client struct {
 	// uncopiedWrites bounds the downloads that pass a whole reply buffer to their client.
 	uncopiedWrites *semaphore.Weighted
 
-	credits growing.Array[diskWindows] // by set
+	credits  growing.Array[diskWindows]             // by set
+	absences growing.Array[atomic.Pointer[absence]] // by set
 
 	setPins growing.Array[setPin] // by set
 

@@ -21,6 +21,24 @@ import (
 // maxParallelRepairs bounds the repairs or re-encodings that one commit runs at once.
 const maxParallelRepairs = 8
 
+// absenceLifetime spans the interval between the confirmations of one completion that re-encodes its parts.
+const absenceLifetime = 10 * time.Second
+
+// absence lists the disks for which a confirmation has waited in vain.
+type absence struct {
+	disks diskset.Mask
+	time  time.Time
+}
+
+// findAbsentDisks returns the unresponsive disks that have recently outlasted such a wait.
+func (c *Client) findAbsentDisks(set int) diskset.Mask {
+	latest := c.absences.At(set).Load()
+	if latest == nil || time.Since(latest.time) > absenceLifetime {
+		return 0
+	}
+	return latest.disks &^ c.sets.Get(set).ResponsivePositions()
+}
+
 // deficit describes an extent that has too few durable shards.
 type deficit struct {
 	extent      extent.Extent
@@ -127,7 +145,10 @@ func (c *Client) findBatchDeficits(ctx context.Context, set int, extents []exten
 		if timing.quorumAt.IsZero() {
 			timing.quorumAt = time.Now()
 		}
-		// A short pause of a server is worth waiting for if the alternative is re-encoding.
+		// A short pause of a server is worth waiting for if the alternative is re-encoding, but only once.
+		if replies.Accepted|c.findAbsentDisks(set) == c.sets.Get(set).AllPositions() {
+			stopGathering()
+		}
 		isRepairable := !slices.ContainsFunc(deficits, c.needsReencoding)
 		haveResponsiveDisksAnswered := c.sets.Get(set).ResponsivePositions()&^replies.Accepted == 0
 		return isRepairable && haveResponsiveDisksAnswered && timing.hasLagged(stragglerTimeout) ||
@@ -140,6 +161,9 @@ func (c *Client) findBatchDeficits(ctx context.Context, set int, extents []exten
 		return nil, ctx.Err()
 	case !c.hasWriteQuorum(replies):
 		return nil, fmt.Errorf("confirm extents in set=%d: %w: %v", set, extent.ErrUnavailable, err)
+	}
+	if timing.hasLagged(message.LagTimeout/2) || c.findAbsentDisks(set) != 0 {
+		c.absences.At(set).Store(&absence{disks: c.sets.Get(set).AllPositions() &^ replies.Accepted, time: time.Now()})
 	}
 	return c.listDeficits(replies, extents), nil
 }

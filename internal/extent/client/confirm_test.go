@@ -113,3 +113,23 @@ func TestQuarantineBlocksConfirmAndGuardsRemove(t *testing.T) {
 		require.Zero(c, c.CountShards())
 	})
 }
+
+func TestConfirmationsWaitOnlyOnceForPausedServers(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		extents := c.writeData(testbytes.Generate(0, 2*testextent.StripeSize))
+		measureConfirmation := func(expected error) time.Duration {
+			startTime := time.Now()
+			require.ErrorIs(c, c.gateway.Confirm(c.Context(), 0, extents), expected)
+			return time.Since(startTime)
+		}
+		c.pauseServer(4, 3*time.Second)
+		c.pauseServer(5, 3*time.Second)
+		require.Greater(c, measureConfirmation(extent.ErrNotDurable), 300*time.Millisecond, "virtual time")
+		require.Less(c, measureConfirmation(extent.ErrNotDurable), 10*time.Millisecond, "virtual time")
+
+		time.Sleep(2 * absenceLifetime)
+		c.pauseServer(4, 300*time.Millisecond)
+		c.pauseServer(5, 300*time.Millisecond)
+		measureConfirmation(nil)
+	})
+}

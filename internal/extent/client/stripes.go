@@ -222,7 +222,7 @@ func (w *stripeWriter) writeStripes(ctx context.Context, source *bodySource) err
 				return err
 			}
 		}
-		if isFirst && data.isLast && w.partNumber == 0 {
+		if isFirst && data.isLast && !w.isWide {
 			// An object of one stripe must not wait for a turn of each stream of its owner.
 			ctx = fair.WithOwner(ctx, fair.GetOwner(ctx).ForShortWork())
 		}

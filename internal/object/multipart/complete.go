@@ -21,8 +21,8 @@ import (
 	"skerry/internal/object/s3error"
 )
 
-// maxReencodeConcurrency bounds the parts that one completion re-encodes at once.
-const maxReencodeConcurrency = 4
+// maxReencodeConcurrency bounds the parts that one completion re-encodes at once. The disks' credits limit their load.
+const maxReencodeConcurrency = 32
 
 // CompleteUpload creates an object from uploaded parts without moving their data.
 // It succeeds only after the upload's record says so; repeating it then returns
