@@ -123,6 +123,7 @@ func (r *Repairer) findMissingShards(ctx context.Context, job *job, extentMap lo
 
 // inspectShard returns nil unless the local shard of e is absent or, with verify, corrupt.
 func (r *Repairer) inspectShard(ctx context.Context, e extent.Extent, verify bool) (*missingShard, error) {
+	r.Store.WaitForUpload(ctx, e.ID)
 	err := r.Shards().CheckShard(e)
 	isAbsent := err != nil
 	if err == nil && verify {

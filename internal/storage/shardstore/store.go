@@ -52,6 +52,9 @@ type Store struct {
 	// hasSmallWrites is set by an awaited write of a record without extents, and cleared by each flush.
 	hasSmallWrites atomic.Bool
 
+	// uploads has a channel for the ID of each whole shard that an upload is storing. It is closed at the end.
+	uploads sync.Map
+
 	// mutex protects the following fields. It may be acquired within a tablestore.Mutation, but is never held
 	// during another call of tables, or during I/O.
 	mutex     sync.Mutex

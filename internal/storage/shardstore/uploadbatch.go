@@ -1,11 +1,33 @@
 package shardstore
 
 import (
+	"context"
 	"time"
 
 	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/scheduler"
 )
+
+// trackUpload makes WaitForUpload wait for id until finish is called.
+func (s *Store) trackUpload(id ExtentID) (finish func()) {
+	done := make(chan struct{})
+	s.uploads.Store(id, done)
+	return func() {
+		s.uploads.CompareAndDelete(id, done)
+		close(done)
+	}
+}
+
+// WaitForUpload returns once no upload is storing the whole shard id, or ctx ends. An upload does not wait for
+// its slowest disk, so the record can arrive there while the shard still waits for its flush.
+func (s *Store) WaitForUpload(ctx context.Context, id ExtentID) {
+	if done, found := s.uploads.Load(id); found {
+		select {
+		case <-done.(chan struct{}):
+		case <-ctx.Done():
+		}
+	}
+}
 
 // observeUpload notes the arrival of a whole shard, and returns how long it waits for others.
 func (s *Store) observeUpload(priority scheduler.Class) (flushDelay time.Duration) {

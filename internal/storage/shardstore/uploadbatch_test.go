@@ -14,6 +14,7 @@ import (
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/shardstore"
 	"skerry/internal/storage/volume"
+	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testdisk"
 )
 
@@ -104,5 +105,20 @@ func TestFullBatchDoesNotWaitForItsTick(t *testing.T) {
 		putShards(0, shardstore.MinBatchedExtentSize) // starts the batching
 		time.Sleep(time.Until(time.Now().Truncate(container.BatchPeriod).Add(container.BatchPeriod)))
 		require.Less(t, putShards(shardCount, 768<<10), container.BatchPeriod)
+	})
+}
+
+func TestShardIsPresentAfterTheWaitForItsUpload(t *testing.T) {
+	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
+		f.Faults.Inject(faultfs.Fault{Operations: hookfs.Sync, PathContains: shardstore.ContainerSuffix, Delay: time.Second})
+		shard := testdisk.GenerateExtentShard(0, testdisk.LargeShardSize)
+		var writer sync.WaitGroup
+		defer writer.Wait()
+		writer.Go(func() { assert.NoError(t, f.PutExtents(disk.Bulk, shard)) })
+		time.Sleep(time.Millisecond)
+		_, err := f.StatExtent(shard.ID)
+		require.ErrorIs(t, err, disk.ErrNotFound)
+		f.WaitForUpload(t.Context(), shard.ID)
+		f.RequireExtent(shard.ID, shard.Data)
 	})
 }

@@ -234,6 +234,9 @@ func (s *Store) PutExtent(id ExtentID, parent, data []byte, priority scheduler.C
 // commit. If all shards are empty, they only share a later commit. After an error, any of them may
 // have been stored.
 func (s *Store) PutExtents(priority scheduler.Class, shards ...WholeShard) error {
+	if priority == scheduler.Bulk && len(shards) == 1 {
+		defer s.trackUpload(shards[0].ID)()
+	}
 	writers := make([]*ExtentWriter, 0, len(shards))
 	defer func() {
 		for _, w := range writers {
