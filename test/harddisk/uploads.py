@@ -99,7 +99,12 @@ def run_overload(cluster: Cluster, rate: int | None) -> Report:
     report = cluster.wait_for_report(pipeline)
     cluster.set_delay(False)
     rates |= {f"{name}_p99_ms": round(operation["p99_ms"]) for name, operation in report["total"]["operations"].items()}
-    return summarize_run(cluster, rates | {"pipeline_worst_p99_ms": round(report["total"]["worst_p99_ms"])}, [upload_report, report])
+    rates["pipeline_worst_p99_ms"] = round(report["total"]["worst_p99_ms"])
+    series = {
+        "worst_p99_ms_by_second": [round(second["worst_p99_ms"]) for second in report["seconds"]],
+        "failures_by_second": [second["all"]["failed"] for second in report["seconds"]],
+    }
+    return summarize_run(cluster, rates, [upload_report, report]) | {"phases": [], **series}
 
 
 SCENARIOS = {"puts": run_puts, "parts": run_parts, "overload": run_overload}
