@@ -73,13 +73,18 @@ func TestExhaustedDiskWithABacklogAboveItsReserveAcceptsBoundedWrites(t *testing
 			require.ErrorIs(t, sizes.putRecord(f, keyCount, 0), disk.ErrFull)
 
 			// Neither the disk's own writes nor further measurements extend its share of the flash.
-			availableBytes := f.Volume.GetAvailableLogSpace(volume.Rewrite)
+			require.Less(t, f.Volume.GetAvailableLogSpace(volume.Rewrite), int64(reserveBytes))
+			testdisk.WaitForMaintenance()
+			availableBytes, logBytes := f.Volume.GetAvailableLogSpace(volume.Rewrite), f.Log.GetSize()
 			require.Less(t, availableBytes, int64(reserveBytes))
 			for index := range 20 {
 				require.NoError(t, errors.Join(f.SetState(strconv.Itoa(index), make([]byte, 1000)), f.Checkpoint()))
 			}
 			testdisk.WaitForMaintenance()
-			require.Less(t, f.Volume.GetAvailableLogSpace(volume.Rewrite), availableBytes-20_000)
+			// The log grows by the values, less the earlier padding that compaction has reclaimed meanwhile.
+			growth := f.Log.GetSize() - logBytes
+			require.Greater(t, growth, int64(10_000))
+			require.InDelta(t, availableBytes-growth, f.Volume.GetAvailableLogSpace(volume.Rewrite), 1000)
 			require.Zero(t, fs.CountRefusedWrites())
 
 			fs.SetFreeBytes(100 << 20)
