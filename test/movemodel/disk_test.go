@@ -100,13 +100,13 @@ type roundResult struct {
 // runRound asks the disks of set in random order until quorum of them have accepted. Messages may be lost.
 func (m *recordModel) runRound(sender *process, set, quorum int, handle func(*disk) (isAccepted bool)) roundResult {
 	var replies []reply
-	for _, position := range m.random.Perm(diskCount) {
+	for _, position := range m.Random.Perm(diskCount) {
 		d := m.disks[set][position]
 		if len(replies) == quorum || &d.process == sender {
 			continue
 		}
-		m.delayStep()
-		if !d.hasJoined || m.drawPercent(m.lossPercent) {
+		m.DelayStep()
+		if !d.hasJoined || m.DrawPercent(m.lossPercent) {
 			continue
 		}
 		received := reply{disk: d, incarnation: d.incarnation, purgeEpoch: d.purgeEpoch}
@@ -131,14 +131,14 @@ func (m *recordModel) runRound(sender *process, set, quorum int, handle func(*di
 }
 
 func (m *recordModel) hasCurrentLayout(d *disk) bool {
-	return d.layout.epoch >= d.getView().layoutEpoch || !m.hasRule(diskChecksEpoch)
+	return d.layout.epoch >= d.getView().layoutEpoch || !m.HasRule(diskChecksEpoch)
 }
 
 func (m *recordModel) isOwner(d *disk) bool { return m.hasCurrentLayout(d) && d.layout.owner == d.set }
 
 // isExporter identifies a move by the epoch of its importing phase.
 func (m *recordModel) isExporter(d *disk, move layout) bool {
-	return d.isVoting && (m.hasCurrentLayout(d) && d.layout.epoch == move.epoch || !m.hasRule(exportChecksRole))
+	return d.isVoting && (m.hasCurrentLayout(d) && d.layout.epoch == move.epoch || !m.HasRule(exportChecksRole))
 }
 
 func (m *recordModel) grantLock(d *disk, token int) bool {
@@ -157,26 +157,26 @@ func (m *recordModel) acceptWrite(d *disk, v revision, purgeEpoch int) bool {
 		return false
 	}
 	m.runningWriteCounts[d]++
-	m.delayStep()
+	m.DelayStep()
 	m.runningWriteCounts[d]--
 	if d.incarnation != incarnation || v.token < d.fenceToken || purgeEpoch < d.getView().purgeFloor {
 		return false
 	}
 	d.fenceToken = v.token
 	d.revisions = mergeRevisions(d.revisions, v)
-	return m.isOwner(d) || !m.hasRule(writeChecksOwnerLast)
+	return m.isOwner(d) || !m.HasRule(writeChecksOwnerLast)
 }
 
 func (m *recordModel) validateRevision(d *disk, held *heldLock) bool {
 	hasForeignWrite := d.getNewest().compare(held.current) > 0 && d.getNewest().token != held.token
 	isValid := d.isVoting && !hasForeignWrite && held.purgeEpoch >= d.getView().purgeFloor
-	return isValid && (m.isOwner(d) || !m.hasRule(validationChecksOwner))
+	return isValid && (m.isOwner(d) || !m.HasRule(validationChecksOwner))
 }
 
 // hideForeignKey reports whether d treats the key as absent.
 func (m *recordModel) hideForeignKey(d *disk) bool {
 	isHidden := m.hasCurrentLayout(d) && d.layout.isForeign(d.set)
-	if isHidden && m.hasRule(diskRaisesEpochBeforeDrop) {
+	if isHidden && m.HasRule(diskRaisesEpochBeforeDrop) {
 		d.getView().merge(view{layoutEpoch: d.layout.epoch})
 	}
 	return isHidden
@@ -192,10 +192,10 @@ func (m *recordModel) dropForeignKey(d *disk) {
 func (m *recordModel) restartDisk(d *disk, image diskImage) {
 	*d = disk{diskImage: image, set: d.set, incarnation: d.incarnation + 1}
 	isVoting := func(peer *disk) bool { return peer.isVoting }
-	for !d.isVoting && m.now < recordEndTime {
+	for !d.isVoting && m.Now < recordEndTime {
 		knownEpoch := d.getView().layoutEpoch
 		result := m.runRound(&d.process, d.set, joinQuorum, isVoting)
-		if !m.hasRule(joinLearnsEpoch) {
+		if !m.HasRule(joinLearnsEpoch) {
 			d.getView().layoutEpoch = knownEpoch
 		}
 		if d.purgeEpoch < d.getView().purgeFloor {
@@ -212,7 +212,7 @@ func (m *recordModel) restartDisk(d *disk, image diskImage) {
 		default:
 			if !m.hideForeignKey(d) {
 				d.revisions = mergeRevisions(d.revisions, result.revisions...)
-			} else if d.purgeEpoch < result.purgeEpoch && m.hasRule(dropPrecedesEpochAdoption) {
+			} else if d.purgeEpoch < result.purgeEpoch && m.HasRule(dropPrecedesEpochAdoption) {
 				d.revisions = nil
 			}
 			d.purgeEpoch = max(d.purgeEpoch, result.purgeEpoch)

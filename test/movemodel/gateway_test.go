@@ -28,11 +28,11 @@ var registerSpecification = porcupine.Model{
 }
 
 func (g *gateway) runOperation() {
-	entry := porcupine.Operation{Call: g.now}
+	entry := porcupine.Operation{Call: g.Now}
 	var op operation
 	result := notApplied
 	isAnswered := false
-	switch g.random.IntN(5) {
+	switch g.Random.IntN(5) {
 	case 0:
 		g.lastID++
 		op = operation{isWrite: true, value: g.lastID}
@@ -46,7 +46,7 @@ func (g *gateway) runOperation() {
 		op.value, isAnswered = g.holder.readKey(g.layout.owner)
 	}
 	entry.Input = op
-	entry.Return = g.now
+	entry.Return = g.Now
 	if result == unknown {
 		entry.Return = math.MaxInt64
 	}
@@ -59,7 +59,7 @@ func (g *gateway) runOperation() {
 
 func (g *gateway) refreshLayouts() {
 	g.layout = g.layouts.getNewest()
-	if g.drawPercent(80) {
+	if g.DrawPercent(80) {
 		g.holder.layout = g.layout
 	}
 	for set := range g.views {
@@ -73,18 +73,18 @@ func (g *gateway) writeKey(value int) outcome {
 	g.lastID++
 	request := writeRequest{id: g.lastID, value: value, set: set, minToken: max(g.views[set].purgeFloor, g.layout.tokenFloors[set])}
 	request.maxToken = max(request.minToken, g.views[set].highestToken) + ticketTokenCount*tokenStep
-	if held := g.holder.lock; held != nil && held.set == set && held.token != 0 && g.drawPercent(50) {
+	if held := g.holder.lock; held != nil && held.set == set && held.token != 0 && g.DrawPercent(50) {
 		// A write with a Confirm step has an exact ticket.
 		request.minToken = held.token
 		request.maxToken = held.token
 	}
 	result := unknown
-	if g.drawPercent(25) {
+	if g.DrawPercent(25) {
 		// The gateway stops waiting for this holder, which may still apply the write.
 		abandoned := g.holder
 		g.holder = g.newHolder()
-		g.startActor(func() { abandoned.writeKey(request) })
-		g.sleepUpTo(4000 >> g.random.IntN(6))
+		g.StartActor(func() { abandoned.writeKey(request) })
+		g.SleepUpTo(4000 >> g.Random.IntN(6))
 	} else {
 		result = g.holder.writeKey(request)
 	}
@@ -112,7 +112,7 @@ func (g *gateway) listKey() (value int, isAnswered bool) {
 			}
 			return isAccepted
 		})
-		isOutdated := used.epoch < g.views[set].layoutEpoch && g.hasRule(scanChecksEpoch)
+		isOutdated := used.epoch < g.views[set].layoutEpoch && g.HasRule(scanChecksEpoch)
 		isValid = isValid && result.isComplete && !isOutdated
 		// result.revisions lacks the replies that the round has discarded.
 		if len(revisions) > 0 && len(result.revisions) > 0 {
@@ -125,7 +125,7 @@ func (g *gateway) listKey() (value int, isAnswered bool) {
 	if newest.value == 0 && used.phase == importing {
 		newest = readSet(used.getSource())
 		needsHolder = needsHolder || newest.token != 0 && !newest.isMarked
-		if !needsHolder && newest.value != 0 && g.hasRule(scanAsksImporter) {
+		if !needsHolder && newest.value != 0 && g.HasRule(scanAsksImporter) {
 			if imported := readSet(used.owner); imported.token != 0 {
 				newest = imported
 				needsHolder = !imported.isMarked

@@ -23,7 +23,7 @@ type holder struct {
 
 // fenceEpoch makes a write quorum of set act on epoch or a later one.
 func (m *recordModel) fenceEpoch(sender *process, set, epoch int) bool {
-	if m.hasRule(tokenFloorsAreTransitive) {
+	if m.HasRule(tokenFloorsAreTransitive) {
 		sender.views[set].merge(view{highestToken: sender.layout.tokenFloors[set]})
 	}
 	return m.runRound(sender, set, writeQuorum, func(d *disk) bool {
@@ -34,13 +34,13 @@ func (m *recordModel) fenceEpoch(sender *process, set, epoch int) bool {
 }
 
 func (h *holder) prepareImports(move layout) bool {
-	if h.hasRule(holderFencesSource) && !h.fenceEpoch(&h.process, move.getSource(), move.epoch) {
+	if h.HasRule(holderFencesSource) && !h.fenceEpoch(&h.process, move.getSource(), move.epoch) {
 		return false
 	}
-	if h.hasRule(tokensExceedSource) {
+	if h.HasRule(tokensExceedSource) {
 		h.views[move.owner].merge(view{highestToken: h.views[move.getSource()].highestToken})
 	}
-	return !h.hasRule(holderFencesDestination) || h.fenceEpoch(&h.process, move.owner, move.epoch)
+	return !h.HasRule(holderFencesDestination) || h.fenceEpoch(&h.process, move.owner, move.epoch)
 }
 
 func (m *recordModel) allocateToken(v *view, minToken int) int {
@@ -66,18 +66,18 @@ func (h *holder) acquireLock(set, minToken int) bool {
 		return h.runRound(&h.process, used.getSource(), exportQuorum, func(d *disk) bool { return h.isExporter(d, used) })
 	}
 	var exported roundResult
-	if used.phase == importing && !h.hasRule(lateImportsFail) {
+	if used.phase == importing && !h.HasRule(lateImportsFail) {
 		exported = exportKey()
 	}
 	found := h.runRound(&h.process, set, lockQuorum, func(d *disk) bool { return h.grantLock(d, held.token) })
-	if !found.isComplete || used.epoch < h.views[set].layoutEpoch && h.hasRule(holderChecksEpoch) {
+	if !found.isComplete || used.epoch < h.views[set].layoutEpoch && h.HasRule(holderChecksEpoch) {
 		return false
 	}
 	held.purgeEpoch = found.purgeEpoch
 	held.current.firstToken = max(found.purgeEpoch, used.tokenFloors[set])
 	isImport := len(found.revisions) == 0 && used.phase == importing
 	if isImport {
-		if h.hasRule(lateImportsFail) {
+		if h.HasRule(lateImportsFail) {
 			exported = exportKey()
 		}
 		if !exported.isComplete {
@@ -89,9 +89,9 @@ func (h *holder) acquireLock(set, minToken int) bool {
 	// One copy decodes, as it does for a record without Data, so recovery always chooses the newest revision.
 	if len(found.revisions) > 0 {
 		held.current = found.revisions[len(found.revisions)-1]
-		held.needsRewrite = !held.current.isMarked && (!isImport || h.hasRule(importRewritesUnmarked))
+		held.needsRewrite = !held.current.isMarked && (!isImport || h.HasRule(importRewritesUnmarked))
 	}
-	if isImport && !h.hasRule(importKeepsRequests) {
+	if isImport && !h.HasRule(importKeepsRequests) {
 		held.current.requests = nil
 	}
 	if held.needsRewrite && held.token == 0 {
@@ -122,7 +122,7 @@ func (h *holder) commitRevision(next revision) bool {
 	held.current = next
 	for _, d := range h.disks[held.set] {
 		hasRevision := slices.ContainsFunc(d.revisions, func(v revision) bool { return v.compare(next) == 0 })
-		if hasRevision && !h.drawPercent(h.lossPercent) {
+		if hasRevision && !h.DrawPercent(h.lossPercent) {
 			d.revisions = mergeRevisions(d.revisions, next)
 		}
 	}
@@ -163,7 +163,7 @@ func (h *holder) writeKey(request writeRequest) outcome {
 	}
 	next := h.lock.current
 	// A long request list starts again with a new token.
-	if next.token != 0 && next.token != h.lock.token && h.drawPercent(10) {
+	if next.token != 0 && next.token != h.lock.token && h.DrawPercent(10) {
 		next.firstToken = next.token + 1
 		next.requests = nil
 	}

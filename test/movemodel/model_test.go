@@ -3,6 +3,8 @@ package movemodel
 import (
 	"flag"
 	"testing"
+
+	"skerry/internal/testutil/interleave"
 )
 
 var (
@@ -10,7 +12,7 @@ var (
 	searchesSeed = flag.Bool("search", false, "search -seeds schedules for the first that detects each removed rule")
 )
 
-type rule string
+type rule = interleave.Rule
 
 // docs/protocol.md explains the rules.
 const (
@@ -48,11 +50,11 @@ const (
 )
 
 var models = map[string]struct {
-	run func(*scheduler) (epochCount int)
+	run func(*interleave.Scheduler) (epochCount int)
 	// detectingSeeds has, for each rule, a schedule that fails without it. -search finds them.
 	detectingSeeds map[rule]uint64
 }{
-	"records": {run: func(s *scheduler) int { return runRecordModel(s, 2) }, detectingSeeds: map[rule]uint64{
+	"records": {run: func(s *interleave.Scheduler) int { return runRecordModel(s, 2) }, detectingSeeds: map[rule]uint64{
 		diskChecksEpoch:            8,
 		joinLearnsEpoch:            8,
 		writeChecksOwnerLast:       1994,
@@ -74,7 +76,7 @@ var models = map[string]struct {
 		scanChecksEpoch:            6,
 		scanAsksImporter:           6,
 	}},
-	"three sets": {run: func(s *scheduler) int { return runRecordModel(s, 3) }, detectingSeeds: map[rule]uint64{
+	"three sets": {run: func(s *interleave.Scheduler) int { return runRecordModel(s, 3) }, detectingSeeds: map[rule]uint64{
 		tokenFloorsAreTransitive: 562,
 	}},
 	"objects": {run: runObjectModel, detectingSeeds: map[rule]uint64{
@@ -95,10 +97,10 @@ func TestProtocolIsSafe(t *testing.T) {
 			t.Parallel()
 			epochCount := 0
 			for seed := range *seedCount {
-				s := newScheduler(seed, "")
+				s := interleave.NewScheduler(seed, "")
 				epochCount += model.run(s)
-				if s.violation != nil {
-					t.Fatalf("seed=%d: %v", seed, s.violation)
+				if s.Violation != nil {
+					t.Fatalf("seed=%d: %v", seed, s.Violation)
 				}
 			}
 			const epochsPerMove = 3
@@ -119,10 +121,10 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 					firstSeed, endSeed = 0, *seedCount
 				}
 				for seed := firstSeed; seed < endSeed; seed++ {
-					s := newScheduler(seed, removedRule)
+					s := interleave.NewScheduler(seed, removedRule)
 					model.run(s)
-					if s.violation != nil {
-						t.Logf("seed=%d: %v", seed, s.violation)
+					if s.Violation != nil {
+						t.Logf("seed=%d: %v", seed, s.Violation)
 						return
 					}
 				}
@@ -135,32 +137,32 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 // Random schedules hardly ever have a whole validation quorum drop the key before the mover's fence.
 func TestListingThatSpansAMoveNeedsTheEpochOfTheDrop(t *testing.T) {
 	for removedRule, expectsLostKey := range map[rule]bool{"": false, diskRaisesEpochBeforeDrop: true} {
-		s := newScheduler(0, removedRule)
-		s.pausePercent = 0
+		s := interleave.NewScheduler(0, removedRule)
+		s.PausePercent = 0
 		m := newRecordModel(s, 2)
 		m.lossPercent = 0
 		g := &gateway{recordModel: m, holder: m.newHolder()}
-		s.startActor(func() {
+		s.StartActor(func() {
 			g.writeKey(1)
 			m.newHolder().advanceMove()
 			g.refreshLayouts()
 		})
-		s.runActors(func() {})
+		s.RunActors(func() {})
 
-		s.startActor(func() {
+		s.StartActor(func() {
 			value, isAnswered := g.listKey()
 			if isLost := isAnswered && value == 0; isLost != expectsLostKey {
 				t.Errorf("without rule=%q: isLost=%v, expected %v", removedRule, isLost, expectsLostKey)
 			}
 		})
 		stepCount := 0
-		s.runActors(func() {
+		s.RunActors(func() {
 			stepCount++
 			if hasReadDestination := stepCount == 1+validationQuorum; !hasReadDestination {
 				return
 			}
-			s.running.wakeTime += recordEndTime
-			s.startActor(func() {
+			s.DelayRunningActor(recordEndTime)
+			s.StartActor(func() {
 				m.newHolder().advanceMove()
 				for _, d := range m.disks[0] {
 					m.learnLayout(&d.process, m.layouts.getNewest().epoch)

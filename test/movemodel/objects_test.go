@@ -1,5 +1,7 @@
 package movemodel
 
+import "skerry/internal/testutil/interleave"
+
 // The records of one key. The mover visits them in this order.
 const (
 	partRecord = iota
@@ -31,7 +33,7 @@ type scope struct {
 
 // objectModel assumes linearizable records, and follows the extents and the bucket of one key.
 type objectModel struct {
-	*scheduler
+	*interleave.Scheduler
 	layouts layoutHistory
 	records [objectSetCount][recordCount]*record
 	tokens  [recordCount]int
@@ -44,19 +46,19 @@ type objectModel struct {
 	scopes    [objectSetCount]scope
 }
 
-func runObjectModel(s *scheduler) (epochCount int) {
+func runObjectModel(s *interleave.Scheduler) (epochCount int) {
 	const endTime = 3000
 	open := scope{isOpen: true}
-	m := &objectModel{scheduler: s, layouts: layoutHistory{{setCount: objectSetCount}}, bucket: open, scopes: [objectSetCount]scope{open}}
+	m := &objectModel{Scheduler: s, layouts: layoutHistory{{setCount: objectSetCount}}, bucket: open, scopes: [objectSetCount]scope{open}}
 	for _, step := range []func(){
 		func() { m.uploadData(objectRecord) },
 		func() { m.uploadData(partRecord) },
 		func() { m.commitRecord(objectRecord, m.takeToken(objectRecord), record{}) },
 		m.completeUpload, m.recoverFailedWrite, m.collectExtent, m.deleteOrCreateBucket, m.advanceMove, m.advanceMove,
 	} {
-		s.startLoop(endTime, 50<<s.random.IntN(6), step)
+		s.StartLoop(endTime, 50<<s.Random.IntN(6), step)
 	}
-	s.runActors(m.checkInvariants)
+	s.RunActors(m.checkInvariants)
 	return len(m.layouts)
 }
 
@@ -72,11 +74,11 @@ func (m *objectModel) checkInvariants() {
 		}
 		switch {
 		case current.extent.isRemoved:
-			m.reportViolation("record=%d references a removed extent", name)
+			m.ReportViolation("record=%d references a removed extent", name)
 		case !isHealed && !current.isRecovered:
-			m.reportViolation("no record of set=%d references the extent of record=%d, so nothing heals it", current.extent.set, name)
+			m.ReportViolation("no record of set=%d references the extent of record=%d, so nothing heals it", current.extent.set, name)
 		case name == objectRecord && (m.isDeleted || current.generation != m.bucket.generation):
-			m.reportViolation("an object of the deleted bucket generation=%d exists", current.generation)
+			m.ReportViolation("an object of the deleted bucket generation=%d exists", current.generation)
 		}
 	}
 }
@@ -128,7 +130,7 @@ func (m *objectModel) rewriteRecord(name int) bool {
 func (m *objectModel) writeExtent() *extent {
 	e := &extent{set: m.layouts.getNewest().owner}
 	m.extents = append(m.extents, e)
-	m.delayStep()
+	m.DelayStep()
 	return e
 }
 
@@ -136,11 +138,11 @@ func (m *objectModel) writeExtent() *extent {
 func (m *objectModel) confirmExtent(name int, e *extent, isAllowedElsewhere func() bool) (token int) {
 	token = m.takeToken(name)
 	owner := m.layouts.getNewest().owner
-	m.delayStep()
+	m.DelayStep()
 	if e.isFenced || e.isRemoved || e.set != owner && !isAllowedElsewhere() {
 		return 0
 	}
-	m.delayStep()
+	m.DelayStep()
 	return token
 }
 
@@ -150,9 +152,9 @@ func (m *objectModel) newRecord(e *extent) record {
 
 func (m *objectModel) uploadData(name int) {
 	e := m.writeExtent()
-	token := m.confirmExtent(name, e, func() bool { return !m.hasRule(uploadCommitsInItsSet) })
+	token := m.confirmExtent(name, e, func() bool { return !m.HasRule(uploadCommitsInItsSet) })
 	isAdmitted := token == m.tokens[name] && m.scopes[e.set].isOpen
-	if name == objectRecord && isAdmitted && m.drawPercent(30) {
+	if name == objectRecord && isAdmitted && m.DrawPercent(30) {
 		m.failedWrite = new(m.newRecord(e))
 		m.failedWrite.isRecovered = true
 		return
@@ -170,7 +172,7 @@ func (m *objectModel) recoverFailedWrite() {
 	switch {
 	case failed.generation < m.scopes[set].generation:
 		m.failedWrite = nil
-	case !m.scopes[set].isOpen && m.hasRule(importChecksSourceScope):
+	case !m.scopes[set].isOpen && m.HasRule(importChecksSourceScope):
 		m.writeScope(set, m.bucket)
 	default:
 		m.commitRecord(objectRecord, m.takeToken(objectRecord), *failed)
@@ -182,10 +184,10 @@ func (m *objectModel) completeUpload() {
 	if e == nil {
 		return
 	}
-	m.delayStep()
-	token := m.confirmExtent(objectRecord, e, func() bool { return m.getExtent(partRecord) == e || !m.hasRule(completionChecksParts) })
+	m.DelayStep()
+	token := m.confirmExtent(objectRecord, e, func() bool { return m.getExtent(partRecord) == e || !m.HasRule(completionChecksParts) })
 	if m.commitRecord(objectRecord, token, m.newRecord(e)) {
-		m.delayStep()
+		m.DelayStep()
 		m.commitRecord(partRecord, m.takeToken(partRecord), record{})
 	}
 }
@@ -201,7 +203,7 @@ func (m *objectModel) relocateRecord(name int) bool {
 	}
 	next := record{extent: m.writeExtent(), generation: current.generation}
 	token := m.confirmExtent(name, next.extent, func() bool { return false })
-	isUnchanged := m.getRecord(name) == current || !m.hasRule(relocationChecksRevision)
+	isUnchanged := m.getRecord(name) == current || !m.HasRule(relocationChecksRevision)
 	return isUnchanged && m.commitRecord(name, token, next)
 }
 
@@ -220,11 +222,11 @@ func (m *objectModel) advanceMove() {
 		if hasPart && !m.relocateRecord(partRecord) {
 			return
 		}
-		m.delayStep()
-		if (hasObject || hasPart && m.hasRule(moverVisitsObjectOfParts)) && !m.relocateRecord(objectRecord) {
+		m.DelayStep()
+		if (hasObject || hasPart && m.HasRule(moverVisitsObjectOfParts)) && !m.relocateRecord(objectRecord) {
 			return
 		}
-		m.delayStep()
+		m.DelayStep()
 		isCurrent := move == m.layouts.getNewest()
 		if isCurrent && m.failedWrite != nil && m.failedWrite.extent.set != move.owner {
 			m.failedWrite = nil
@@ -232,7 +234,7 @@ func (m *objectModel) advanceMove() {
 	case dropping:
 		clear(source[:])
 		for _, e := range m.extents {
-			e.isRemoved = e.isRemoved || e.set != move.owner && !m.hasRule(onlyCollectorRemovesExtents)
+			e.isRemoved = e.isRemoved || e.set != move.owner && !m.HasRule(onlyCollectorRemovesExtents)
 		}
 	}
 	m.layouts.publishNextPhase(move, 0)
@@ -242,12 +244,12 @@ func (m *objectModel) collectExtent() {
 	if len(m.extents) == 0 {
 		return
 	}
-	e := m.extents[len(m.extents)-1-m.random.IntN(min(len(m.extents), 4))]
+	e := m.extents[len(m.extents)-1-m.Random.IntN(min(len(m.extents), 4))]
 	e.isFenced = true
 	for name := range recordCount {
-		m.delayStep()
+		m.DelayStep()
 		isReferenced := !m.rewriteRecord(name) || m.getExtent(name) == e
-		if !m.hasRule(collectorAsksOwner) {
+		if !m.HasRule(collectorAsksOwner) {
 			isReferenced = m.records[e.set][name] != nil && m.records[e.set][name].extent == e
 		}
 		if isReferenced {
@@ -255,12 +257,12 @@ func (m *objectModel) collectExtent() {
 			return
 		}
 	}
-	m.delayStep()
+	m.DelayStep()
 	e.isRemoved = true
 }
 
 func (m *objectModel) writeScope(set int, bucket scope) {
-	m.delayStep()
+	m.DelayStep()
 	if bucket.epoch >= m.scopes[set].epoch {
 		m.scopes[set] = bucket
 	}
@@ -276,19 +278,19 @@ func (m *objectModel) deleteOrCreateBucket() {
 		m.isDeleted = false
 		m.bucket.generation++
 		// The other scope stays closed until its first write.
-		m.writeScope(m.random.IntN(m.countServingSets()), m.bucket)
+		m.writeScope(m.Random.IntN(m.countServingSets()), m.bucket)
 		return
 	}
 	closedCount := m.countServingSets()
-	if !m.hasRule(deletionRefreshesLayout) {
+	if !m.HasRule(deletionRefreshesLayout) {
 		closedCount = 1
 	}
 	for set := range closedCount {
 		m.writeScope(set, m.bucket)
 	}
-	m.delayStep()
+	m.DelayStep()
 	isEmpty := m.getExtent(objectRecord) == nil
-	m.delayStep()
+	m.DelayStep()
 	m.bucket.epoch++
 	m.bucket.isOpen = !isEmpty
 	m.isDeleted = isEmpty

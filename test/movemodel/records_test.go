@@ -1,12 +1,14 @@
 package movemodel
 
+import "skerry/internal/testutil/interleave"
+
 import "github.com/anishathalye/porcupine"
 
 const recordEndTime = 12000
 
 // recordModel follows one key whose slot moves from set to set.
 type recordModel struct {
-	*scheduler
+	*interleave.Scheduler
 	lossPercent float64
 	layouts     layoutHistory
 	disks       [maxSetCount][diskCount]*disk
@@ -19,9 +21,9 @@ type recordModel struct {
 	refusedRequests   []int
 }
 
-func newRecordModel(s *scheduler, setCount int) *recordModel {
+func newRecordModel(s *interleave.Scheduler, setCount int) *recordModel {
 	m := &recordModel{
-		scheduler: s, lossPercent: 15 * s.random.Float64(), layouts: layoutHistory{{setCount: setCount}},
+		Scheduler: s, lossPercent: 15 * s.Random.Float64(), layouts: layoutHistory{{setCount: setCount}},
 		runningWriteCounts: map[*disk]int{}, committedRequests: map[int]bool{},
 	}
 	for set := range setCount {
@@ -32,35 +34,35 @@ func newRecordModel(s *scheduler, setCount int) *recordModel {
 	return m
 }
 
-func runRecordModel(s *scheduler, setCount int) (epochCount int) {
+func runRecordModel(s *interleave.Scheduler, setCount int) (epochCount int) {
 	const gatewayCount, moverCount = 3, 2
 	m := newRecordModel(s, setCount)
 	for set := range setCount {
 		m.startFaults(set)
-		s.startLoop(recordEndTime, 400, func() { m.maintainDisk(m.disks[set][s.random.IntN(diskCount)]) })
+		s.StartLoop(recordEndTime, 400, func() { m.maintainDisk(m.disks[set][s.Random.IntN(diskCount)]) })
 	}
 	for range gatewayCount {
 		g := &gateway{recordModel: m, holder: m.newHolder()}
-		s.startLoop(recordEndTime, 100<<s.random.IntN(6), g.runOperation)
+		s.StartLoop(recordEndTime, 100<<s.Random.IntN(6), g.runOperation)
 	}
 	for range moverCount {
-		s.startLoop(recordEndTime, 100<<s.random.IntN(6), func() { m.newHolder().advanceMove() })
+		s.StartLoop(recordEndTime, 100<<s.Random.IntN(6), func() { m.newHolder().advanceMove() })
 	}
-	s.runActors(func() {})
+	s.RunActors(func() {})
 	for _, id := range m.refusedRequests {
 		if m.committedRequests[id] {
-			s.reportViolation("request id=%d was reported as not applied, and is committed", id)
+			s.ReportViolation("request id=%d was reported as not applied, and is committed", id)
 		}
 	}
 	if !porcupine.CheckOperations(registerSpecification, m.history) {
-		s.reportViolation("the history is not linearizable")
+		s.ReportViolation("the history is not linearizable")
 	}
 	return len(m.layouts)
 }
 
 // newHolder returns a server that has started with any earlier layout.
 func (m *recordModel) newHolder() *holder {
-	return &holder{recordModel: m, process: process{layout: m.layouts[m.random.IntN(len(m.layouts))]}}
+	return &holder{recordModel: m, process: process{layout: m.layouts[m.Random.IntN(len(m.layouts))]}}
 }
 
 func (m *recordModel) learnLayout(p *process, epoch int) {
@@ -70,24 +72,24 @@ func (m *recordModel) learnLayout(p *process, epoch int) {
 // startFaults restarts, wipes or rolls back one disk of set at a time.
 func (m *recordModel) startFaults(set int) {
 	var snapshots [diskCount]diskImage
-	m.startLoop(recordEndTime, 200<<m.random.IntN(6), func() {
-		position := m.random.IntN(diskCount)
+	m.StartLoop(recordEndTime, 200<<m.Random.IntN(6), func() {
+		position := m.Random.IntN(diskCount)
 		d := m.disks[set][position]
 		images := []diskImage{d.diskImage, {}, snapshots[position]}
 		snapshots[position] = d.diskImage
-		m.restartDisk(d, images[m.random.IntN(len(images))])
+		m.restartDisk(d, images[m.Random.IntN(len(images))])
 	})
 }
 
 // maintainDisk runs one of the background tasks of d.
 func (m *recordModel) maintainDisk(d *disk) {
-	switch m.random.IntN(4) {
+	switch m.Random.IntN(4) {
 	case 0:
-		m.learnLayout(&d.process, m.random.IntN(len(m.layouts)))
+		m.learnLayout(&d.process, m.Random.IntN(len(m.layouts)))
 		m.dropForeignKey(d)
 	default:
 		tombstone := d.getNewest()
-		isUnmoved := d.layout.phase == stable || !m.hasRule(purgeSkipsMovingSlots)
+		isUnmoved := d.layout.phase == stable || !m.HasRule(purgeSkipsMovingSlots)
 		if d.isVoting && m.isOwner(d) && isUnmoved && tombstone.isMarked && tombstone.value == 0 {
 			m.purgeTombstone(d, tombstone)
 		}
@@ -146,10 +148,10 @@ func (h *holder) advanceMove() {
 	case stable:
 	}
 	tokenFloor := 0
-	if h.hasRule(completionRaisesTokenFloor) {
+	if h.HasRule(completionRaisesTokenFloor) {
 		tokenFloor = h.views[source].highestToken + 1
 	}
-	h.delayStep()
+	h.DelayStep()
 	if isDone {
 		h.layouts.publishNextPhase(move, tokenFloor)
 	}
@@ -166,7 +168,7 @@ func (h *holder) importKey(move layout) bool {
 
 func (h *holder) dropSource(move layout) bool {
 	// Either this fence or the order in acquireLock keeps a delayed import from following a purge.
-	if h.hasRule(lateImportsFail) && !h.fenceEpoch(&h.process, move.owner, move.epoch) {
+	if h.HasRule(lateImportsFail) && !h.fenceEpoch(&h.process, move.owner, move.epoch) {
 		return false
 	}
 	if !h.fenceEpoch(&h.process, move.getSource(), move.epoch) {
@@ -175,14 +177,14 @@ func (h *holder) dropSource(move layout) bool {
 	confirm := func(d *disk) bool {
 		h.learnLayout(&d.process, move.epoch)
 		h.dropForeignKey(d)
-		return len(d.revisions) == 0 && (h.runningWriteCounts[d] == 0 || !h.hasRule(dropWaitsForWrites))
+		return len(d.revisions) == 0 && (h.runningWriteCounts[d] == 0 || !h.HasRule(dropWaitsForWrites))
 	}
-	if !h.hasRule(dropEndsWithPurge) {
+	if !h.HasRule(dropEndsWithPurge) {
 		return h.runRound(&h.process, move.getSource(), diskCount, confirm).isComplete
 	}
 	// An old image may hold the epoch of a failed purge, which no running disk remembers.
 	minEpoch := 0
-	if h.hasRule(dropEpochIsNewToken) {
+	if h.HasRule(dropEpochIsNewToken) {
 		minEpoch = h.allocateToken(&h.views[move.getSource()], 0)
 	}
 	return h.runPurge(move.getSource(), minEpoch, confirm, func(*disk) {})
