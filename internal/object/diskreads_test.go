@@ -18,7 +18,7 @@ import (
 	"skerry/internal/testutil/virtualtime"
 )
 
-// fileCluster has one file on modelled hard disks.
+// fileCluster has one file. Its disks take no time, so no read is hedged.
 type fileCluster struct {
 	*testnode.Cluster
 	data []byte
@@ -27,7 +27,7 @@ type fileCluster struct {
 func runWithFile(t *testing.T, size int, test func(*testing.T, fileCluster)) {
 	virtualtime.Test(t, func(t *testing.T) {
 		c := fileCluster{data: testbytes.Generate(0, size)}
-		c.Cluster = testnode.Start(t, testnode.Options{ServerCount: 4, HasHardDisks: true, Configure: func(options *server.NodeOptions) {
+		c.Cluster = testnode.Start(t, testnode.Options{ServerCount: 4, Configure: func(options *server.NodeOptions) {
 			configuration := *options.Config
 			configuration.Memory.ExtentCache = 16 << 20
 			options.Config = &configuration

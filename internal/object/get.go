@@ -17,8 +17,8 @@ import (
 	"skerry/internal/object/s3error"
 )
 
-// maxProbeDelay bounds the wait after the first bytes of an open-ended range. It exceeds a round trip within a site.
-const maxProbeDelay = 20 * time.Millisecond
+// These bound the wait after the first bytes of an open-ended range. The minimum is a round trip within a site.
+const minProbeDelay, maxProbeDelay = time.Millisecond, 20 * time.Millisecond
 
 // Object is one version of an object and the bytes of it that a request selected.
 // It holds no resources and blocks no writer.
@@ -153,7 +153,7 @@ func (o *Object) writeExtents(ctx context.Context, w io.Writer) error {
 		offset += next.Length
 		// Readers of indexed files often close the connection now. Waiting for that as long as
 		// the probe took at most doubles its time for the others, and is short where reads are cheap.
-		if isProbe && offset < end && !clock.Sleep(ctx, min(time.Since(startTime), maxProbeDelay)) {
+		if isProbe && offset < end && !clock.Sleep(ctx, min(max(time.Since(startTime), minProbeDelay), maxProbeDelay)) {
 			return ctx.Err()
 		}
 	}
