@@ -11,7 +11,7 @@ import (
 
 // waitForCondition precedes the write of extents for target, and fails if a linearizable read contradicts its condition.
 // While another write with that condition runs, it waits for the outcome. The caller must call endIntent after its commit.
-func (s *Store) waitForCondition(ctx context.Context, target reference.Target) (endIntent func(), err error) {
+func (s *Store) waitForCondition(ctx context.Context, target reference.Target, sizeBytes int64) (endIntent func(), err error) {
 	// Only the holder can tell record.ErrOverwritten from another failure of IfRevision.
 	if target.Condition == (record.Condition{}) || !target.Condition.IfRevision.IsZero() {
 		return func() {}, nil
@@ -19,7 +19,7 @@ func (s *Store) waitForCondition(ctx context.Context, target reference.Target) (
 	waitContext, cancel := context.WithTimeout(ctx, intent.Lifetime)
 	defer cancel()
 	for endIntent == nil {
-		endIntent = s.records.Intents.Declare(waitContext, target.Key, target.Condition)
+		endIntent = s.records.Intents.Declare(waitContext, target.Key, target.Condition, max(sizeBytes, MaxInlineBytes))
 		if err := s.checkCondition(ctx, target); err != nil {
 			if endIntent != nil {
 				endIntent()

@@ -1,10 +1,12 @@
 package object_test
 
 import (
+	"errors"
 	"io"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/kv/intent"
@@ -120,4 +122,28 @@ func TestPausedServerHardlyDelaysAConditionalWrite(t *testing.T) {
 			require.Less(f, time.Since(startTime), intent.Lifetime)
 		})
 	}
+}
+
+func TestLosersOfAContendedConditionResumeAtALimitedRate(t *testing.T) {
+	const loserCount, expectedSpread = 100, 100 * testobject.ExtentSize * time.Second / (256 << 20)
+	testobject.Run(t, func(f *testobject.Fixture) {
+		source, result := startStalledWrite(f)
+		body := f.GenerateData(testobject.ExtentSize)
+		endTimes := make(chan time.Time, loserCount)
+		for index := range loserCount {
+			go func() {
+				_, err := putLargeObject(f, index%len(f.Cluster.Nodes), testobject.NewBody(body), object.Condition{IfNoneMatch: "*"})
+				assert.ErrorIs(f, err, s3error.ErrPreconditionFailed)
+				endTimes <- time.Now()
+			}()
+		}
+		time.Sleep(100 * time.Millisecond)
+		_, err := source.Write(body)
+		require.NoError(f, errors.Join(err, source.Close(), <-result))
+		firstTime, lastTime := <-endTimes, time.Time{}
+		for range loserCount - 1 {
+			lastTime = <-endTimes
+		}
+		require.InEpsilon(f, expectedSpread, lastTime.Sub(firstTime), 0.2)
+	})
 }

@@ -110,7 +110,7 @@ func (s *Store) storeBody(ctx context.Context, target reference.Target, body Bod
 func (s *Store) storeExtents(ctx context.Context, target reference.Target, reader *hashingReader, metadata codec.Metadata,
 	confirmQuota func(context.Context) error,
 ) (codec.Info, error) {
-	endIntent, err := s.waitForCondition(ctx, target)
+	endIntent, err := s.waitForCondition(ctx, target, reader.body.Size)
 	if err != nil {
 		return codec.Info{}, err
 	}

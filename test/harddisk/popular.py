@@ -35,6 +35,7 @@ def summarize_reports(rates: Mapping[str, float], reports: Sequence[Report]) -> 
     return {
         "rates": rates,
         "failures": sum(report["total"]["all"]["failed"] for report in reports),
+        "attempt_errors": sum((Counters(report["errors"]) for report in reports), Counters()),
         "wrong_answers": sum(report["wrong_answers"] for report in reports),
     }
 
@@ -77,6 +78,7 @@ def run_abandon(cluster: Cluster, _: None) -> Report:
         report, counters = measure_workload(cluster, f"{workload} --keys 16 --size 256MiB", "--clients 64 --duration 5s")
         ranges = report["total"]["all"]
         rates[workload] = round(ranges["rate"])
+        rates[f"{workload}_failures"] = ranges["failed"]
         rates[f"{workload}_kb_read"] = round(counters["read_bytes"] / ranges["completed"] / 1000)
         reports.append(report)
     return summarize_reports(rates, reports)
