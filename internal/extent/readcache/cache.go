@@ -4,7 +4,7 @@
 // record that it has validated. The cache is on the disks' side, where a popular file takes memory
 // once in its set instead of once at each gateway.
 //
-// A block enters the cache at its second read, so a scan displaces nothing.
+// A range enters the cache at its second read, so a scan displaces nothing.
 package readcache
 
 import (
@@ -154,7 +154,26 @@ func (c *Cache) joinLoadsLocked(read *message.RangeRead, priority disk.Priority,
 	return append([]*load{}, slices.Compact(suppliers)...)
 }
 
+func (c *Cache) findRecentLocked(hash uint64) *uint64 {
+	return &c.recentHashes[hash>>32%uint64(len(c.recentHashes))]
+}
+
+// isRepeatedLocked reports whether half of the blocks of read were loaded recently, or are cached. The decision covers the whole
+// range: two blocks that collide in recentHashes would otherwise never enter, and each missing block costs the range's seek.
+func (c *Cache) isRepeatedLocked(read *message.RangeRead) bool {
+	balance := 0
+	for key, block := range listBlocks(read) {
+		if hash := key.computeHash(); *c.findRecentLocked(hash) == hash || c.blocks.visitBlock(key, block.Length, func([]byte) {}) {
+			balance++
+		} else {
+			balance--
+		}
+	}
+	return balance >= 0
+}
+
 func (c *Cache) addRangeLocked(own *load, priority disk.Priority, read message.RangeRead, index int) {
+	isRepeated := c.isRepeatedLocked(&read)
 	widened := read
 	widened.Offset = read.Offset / extent.BlockSize * extent.BlockSize
 	for key, block := range listBlocks(&read) {
@@ -162,12 +181,11 @@ func (c *Cache) addRangeLocked(own *load, priority disk.Priority, read message.R
 		if c.loads[loadKey{key, priority}] == nil {
 			c.loads[loadKey{key, priority}] = own
 		}
-		hash := key.computeHash()
-		recent := &c.recentHashes[hash>>32%uint64(len(c.recentHashes))]
-		if *recent == hash {
+		if isRepeated {
 			own.repeated[key] = true
 		}
-		*recent = hash
+		hash := key.computeHash()
+		*c.findRecentLocked(hash) = hash
 	}
 	own.reads = append(own.reads, widened)
 	own.readIndexes = append(own.readIndexes, index)

@@ -116,6 +116,18 @@ func TestScanDisplacesNoPopularBlock(t *testing.T) {
 	})
 }
 
+func TestEveryRangeEntersAtItsSecondRead(t *testing.T) {
+	for extentIndex := range 50 {
+		// Most of these ranges have blocks that collide in so small a cache.
+		runWithCache(t, 8, func(t *testing.T, c *Cache, d *fakeDisk) {
+			for range 5 {
+				d.readAndVerify(t.Context(), t, c, disk.Bulk, newRead(extentIndex, 0, 0, shardSize))
+			}
+			require.EqualValues(t, 2, d.loadCount.Load(), "extentIndex=%d", extentIndex)
+		})
+	}
+}
+
 func TestBlockWithRecentHitsOutlastsOthers(t *testing.T) {
 	runWithCache(t, 8, func(t *testing.T, c *Cache, d *fakeDisk) {
 		for extentIndex := range 100 {
