@@ -1,6 +1,6 @@
 package main
 
-// loadMutations remove the mechanisms that hold the latency under load. They cause no wrong answer, so test/load detects them.
+// loadMutations remove the mechanisms that hold the latency under load. They cause no wrong answer, so tests of latency or seeks detect them.
 var loadMutations = []mutation{
 	{
 		name: "load-fairness", directory: "base/fair", function: "Peek",
@@ -15,7 +15,7 @@ var loadMutations = []mutation{
 	},
 	{
 		name: "load-index-preload", directory: "storage/index", function: "LoadTables",
-		replacement: "return 0", test: "../test/load:TestRollingRebootLeavesThePipelineFast",
+		replacement: "return 0", test: "storage/index:TestOpenReadsTheIndexWithFewSeeks",
 	},
 	{
 		name: "load-index-prefetch", directory: "storage/tablestore", function: "prefetchIfUncached",
