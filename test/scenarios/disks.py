@@ -57,10 +57,14 @@ def describe_status(cluster: Cluster) -> str:
 
 
 def put_batch(cluster: Cluster, object_count: int, object_size: int, metadata_size: int = 0, key_size: int = 120, thread_count: int = 8) -> dict[str, Response]:
-    """Writes objects with random keys, and returns the responses by key."""
+    """Writes objects with random keys and metadata, which the index cannot compress, and returns the responses by key."""
     body, keys = os.urandom(object_size), [os.urandom(key_size // 2).hex() for _ in range(object_count)]
-    headers = {"x-amz-meta-sample": "m" * metadata_size} if metadata_size else None
-    return dict(zip(keys, map_concurrently(lambda key: cluster.send_request(Request("PUT", key, body, headers=headers)), keys, thread_count), strict=False))
+
+    def put_object(key: str) -> Response:
+        headers = {"x-amz-meta-sample": os.urandom(metadata_size // 2).hex()} if metadata_size else None
+        return cluster.send_request(Request("PUT", key, body, headers=headers))
+
+    return dict(zip(keys, map_concurrently(put_object, keys, thread_count), strict=False))
 
 
 def list_acknowledged_keys(responses: dict[str, Response]) -> list[str]:
