@@ -31,3 +31,17 @@ That is 48 x 12 x 8,192, or 4.7 million lookups on each server of the paused one
 
 What still grows with the server count is the size of an answer: one line per set in each scrape, and every disk in a status.
 The console's traffic plot still asks every server for each open page.
+
+## Results
+
+`scripts/local-cluster.sh scrape` with 16 servers of 12 disks on tmpfs, on 16 cores of an otherwise idle machine: `pipeline` at 13,333/s with 20,000 keys, one server paused throughout.
+The second window of 15 s contains one scrape of all others, 20 s into the pause. The two commits alternated.
+
+| Worst p99, ms | Without a scrape | With it | Ratio |
+|---|--:|--:|--:|
+| 8726206 | 86; 43; 43 | 10,093; 7,340; 7,209 | 117; 171; 168 |
+| fe92b3fb | 58; 40; 26 | 56; 61; 31 | 0.97; 1.52; 1.18 |
+
+The aim was 1.1, and the median misses it. These runs cannot resolve that: the cores were about 80% busy, and the p99 without a scrape varied by a factor of two. The changes were measured only together.
+
+`TestScrapesOfAllServersCostOneStatus` counts instead. With 16 servers and a backlog of 600 writes, two scrapes of each server cost no lookup, 22 KB of messages at the server that gathers, and under 4 KB at each other.
