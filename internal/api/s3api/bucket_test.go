@@ -12,9 +12,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/api/s3api"
+	"skerry/internal/api/sigv4"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
+	"skerry/internal/testutil/testnode"
+	"skerry/internal/testutil/testobject"
 )
 
 func TestBucketLifecycle(t *testing.T) {
@@ -54,21 +57,28 @@ func TestCreateBucketStoresTags(t *testing.T) {
 
 func TestListBucketsWithoutALimitReturnsEveryBucket(t *testing.T) {
 	const bucketCount = 10_001
-	f := newFixture(t, s3api.Options{})
-	node := f.cluster.Nodes[0]
-	var writers errgroup.Group
-	writers.SetLimit(64)
-	for index := range bucketCount - 1 {
-		writers.Go(func() error {
-			name, bucket := fmt.Sprint("run-", index), codec.BucketRecord{State: codec.BucketActive, Epoch: 1}
-			key := record.Key{Set: node.Layout.Current().LocateSet(name, ""), Name: string(recordname.KindBucket) + name}
-			_, err := node.Records.Write(t.Context(), key, record.Write{ETag: "revision", Meta: bucket.EncodeMeta()})
-			return err
-		})
-	}
-	require.NoError(t, writers.Wait())
-	assert.Equal(t, bucketCount, len(f.sendRequest("GET /", "").expectTexts("ContinuationToken").findTexts("Bucket/Name")))
-	f.sendRequest("GET /?max-buckets=10001", "").expectStatus("400 InvalidArgument")
+	testobject.RunWithOptions(t, testnode.Options{ServerCount: 4}, func(f *testobject.Fixture) {
+		node := f.Writer
+		var writers errgroup.Group
+		writers.SetLimit(64)
+		for index := range bucketCount - 1 {
+			writers.Go(func() error {
+				bucket := codec.BucketRecord{State: codec.BucketActive, Epoch: 1}
+				key := record.Key{Name: fmt.Sprint(recordname.KindBucket.FormatPrefix(), "run-", index)}
+				_, err := node.Records.Write(f.Ctx, key, record.Write{ETag: "revision", Meta: bucket.EncodeMeta()})
+				return err
+			})
+		}
+		require.NoError(f, writers.Wait())
+		client := &fixture{t: f, address: "storage.test", signer: sigv4.NewSigner(testnode.AccessKey, testnode.SecretKey, sigv4.DefaultRegion)}
+		listBuckets := func(query string) *response {
+			recorder := httptest.NewRecorder()
+			s3api.NewHandler(s3api.Options{Buckets: node.Buckets, Keys: node.Keys}).ServeHTTP(recorder, client.buildRequest("GET /"+query, ""))
+			return client.readResponse(recorder.Result(), nil)
+		}
+		assert.Equal(f, bucketCount, len(listBuckets("").expectTexts("ContinuationToken").findTexts("Bucket/Name")))
+		listBuckets("?max-buckets=10001").expectStatus("400 InvalidArgument")
+	})
 }
 
 func TestFixedAnswers(t *testing.T) {
