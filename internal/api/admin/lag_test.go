@@ -58,6 +58,34 @@ func TestHealthyCoversMissedWriteOfKeyThatIsBeingOverwritten(t *testing.T) {
 	})
 }
 
+// The peers remember what a disk has confirmed, and concurrent requests share their work.
+func TestRepeatedAndConcurrentStatusCoversMissedWrite(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, _ *admin.CommandServer) {
+		for round := range 8 {
+			c.WaitUntilHealthy()
+			time.Sleep(3*time.Second + time.Duration(round)*125*time.Millisecond) // The rounds differ in their distance from a poll.
+			key := record.Key{Name: fmt.Sprint("Missed", round)}
+			holder := c.Nodes[0].Records.FindHolder(key)
+			lagging := (holder + 1) % len(c.Nodes)
+			reporter := c.Nodes[(holder+2)%len(c.Nodes)].Admin
+			c.Network.SetBlackhole(c.Address(holder), c.Address(lagging), true)
+			var earlier sync.WaitGroup
+			earlier.Go(func() { reporter.GetStatus(t.Context()) })
+			time.Sleep(time.Millisecond)
+			_, err := c.Nodes[holder].Records.Write(t.Context(), key, record.Write{Data: []byte("text")})
+			require.NoError(t, err)
+			for range 3 {
+				status := reporter.GetStatus(t.Context())
+				records, err := c.Nodes[lagging].Replicas.Store(0).Get(key.Name)
+				require.NoError(t, err)
+				require.True(t, status.State != health.Healthy || len(records) > 0, "round=%d", round)
+			}
+			earlier.Wait()
+			c.Network.ClearFaults()
+		}
+	})
+}
+
 // The last server acknowledges each version only after the next one has committed.
 func TestClusterWithoutFaultsStaysHealthyUnderOverwrites(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.CommandServer) {

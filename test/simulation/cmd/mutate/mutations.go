@@ -154,6 +154,11 @@ var mutations = []mutation{
 		test: "storage/tablestore:TestPrefetchedRowsFollowConcurrentWrites",
 	},
 	{
+		name: "only-confirmed-queries-are-remembered", directory: "kv/catchup", function: "FindLaggingPeers",
+		original: "addQuery(confirmed,", replacement: "addQuery(targets,",
+		test: "api/admin:TestRepeatedAndConcurrentStatusCoversMissedWrite",
+	},
+	{
 		name: "packed-row-is-verified", directory: "storage/tablestore", function: "areRecordsEqual",
 		replacement: "return true", test: "storage/tablestore:TestRowsOfObjectsArePackedAndEveryRowIsRestored",
 	},
