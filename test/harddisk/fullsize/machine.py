@@ -65,12 +65,12 @@ class SeededDisk:
 
 
 class Machine:
-    def __init__(self, cleanup: contextlib.ExitStack, setup: Setup, events: EventLog, disks: dict[int, SeededDisk], limits_memory: bool) -> None:
+    def __init__(self, cleanup: contextlib.ExitStack, setup: Setup, events: EventLog, disks: dict[int, SeededDisk], memory_ratio: float) -> None:
         self.setup, self.events, self.disks = setup, events, disks
         self.disk_cleanup = cleanup.enter_context(contextlib.ExitStack())
         # Servers that share a cgroup divide its limit.
-        limit_bytes = round(FULL_MEMORY_BYTES * setup.scale) * len(disks)
-        self.cgroup = create_memory_cgroup(cleanup, limit_bytes) if limits_memory and disks else None
+        limit_bytes = round(FULL_MEMORY_BYTES * setup.scale * memory_ratio) * len(disks)
+        self.cgroup = create_memory_cgroup(cleanup, limit_bytes) if limit_bytes else None
         self.server_cleanup = cleanup.enter_context(contextlib.ExitStack())
         self.processes: dict[int, Process] = {}
 
