@@ -16,6 +16,8 @@ from fullsize.setup import DISK_BYTES, FULL_MEMORY_BYTES, Event, EventLog, Setup
 
 # The emulator keeps an uncompressed index and some writes in memory, and the rest in a temporary file.
 FULL_EMULATOR_MEMORY_BYTES = 18 * 10**9
+# The buffers of a server depend on the request rate and the rebuild, and not on the number of records.
+UNSCALED_MEMORY_BYTES = 500 * 10**6
 STOP_TIMEOUT_SECONDS = 120
 # The inode numbers of an allocation group of DISK_BYTES / ALLOCATION_GROUP_COUNT have this many bits.
 GROUP_INODE_BITS = 31
@@ -68,8 +70,11 @@ class Machine:
     def __init__(self, cleanup: contextlib.ExitStack, setup: Setup, events: EventLog, disks: dict[int, SeededDisk], memory_ratio: float) -> None:
         self.setup, self.events, self.disks = setup, events, disks
         self.disk_cleanup = cleanup.enter_context(contextlib.ExitStack())
-        # Servers that share a cgroup divide its limit.
-        limit_bytes = round(FULL_MEMORY_BYTES * setup.scale * memory_ratio) * len(disks)
+        server_bytes = round(FULL_MEMORY_BYTES * setup.scale * memory_ratio)
+        extra_bytes = round(UNSCALED_MEMORY_BYTES * max(0, 1 - setup.scale)) if server_bytes else 0
+        # A server sizes its caches by GOMEMLIMIT, and otherwise by its share of the cgroup's limit.
+        self.environment = os.environ | ({"GOMEMLIMIT": str(server_bytes)} if extra_bytes else {})
+        limit_bytes = (server_bytes + extra_bytes) * len(disks)
         self.cgroup = create_memory_cgroup(cleanup, limit_bytes) if limit_bytes else None
         self.server_cleanup = cleanup.enter_context(contextlib.ExitStack())
         self.processes: dict[int, Process] = {}
@@ -114,7 +119,7 @@ class Machine:
         prefix = ["sh", "-c", 'echo $$ > "$0" && exec "$@"', self.cgroup / "cgroup.procs"] if self.cgroup else []
         for index in self.select_local(indexes):
             arguments = [*prefix, self.setup.binary, "server", "--config", self.setup.config_path, "--name", f"server{index}"]
-            self.processes[index] = Process(self.server_cleanup, self.setup.output_directory / f"server{index}.log", arguments)
+            self.processes[index] = Process(self.server_cleanup, self.setup.output_directory / f"server{index}.log", arguments, self.environment)
 
     def stop_servers(self, indexes: list[int] | None = None) -> None:
         stopped = [self.processes.pop(index) for index in self.select_local(indexes)]

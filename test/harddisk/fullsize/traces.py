@@ -11,7 +11,9 @@ from fullsize.setup import ALLOCATION_GROUP_COUNT, DISK_BYTES
 
 # A request for a small object, a range or an index block reads at most this much, with the kernel's read-ahead.
 MAX_SMALL_READ_KIB = 256
-CLASSES = "small reads", "index lookups", "commits", "index scans", "index writes", "log scans", "shard reads", "shard writes"
+# A larger flush of the log pre-writes a segment, or stores copied records.
+MAX_COMMIT_KIB = 512
+CLASSES = "small reads", "index lookups", "commits", "index scans", "index writes", "log scans", "large log writes", "shard reads", "shard writes"
 IDLE = "idle"
 
 Shares = collections.defaultdict[str, float]
@@ -24,6 +26,8 @@ def classify_command(kind: str, offset_gib: int, size_kib: int, groups: dict[str
     is_index, is_log = (groups[name] == max(group, next_group) for name in ("index", "log"))
     is_small = size_kib <= MAX_SMALL_READ_KIB
     if kind == "flush":
+        if is_log and size_kib > MAX_COMMIT_KIB:
+            return "large log writes"
         return "index writes" if is_index else "commits" if is_log or is_small else "shard writes"
     if is_index:
         return "index lookups" if is_small else "index scans"
