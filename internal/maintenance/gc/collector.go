@@ -28,8 +28,9 @@ const (
 	// maxRetryJitter shortens retryDelay at random. Collectors that request the same write pin at
 	// once can all fail, and would conflict again after equal delays.
 	maxRetryJitter = 4 * collectInterval
-	// maxCandidates bounds memory; the Finder waits while it is reached.
-	maxCandidates = 1 << 15
+	// maxCandidates bounds memory to about 40 MB; the Finder waits while it is reached. A candidate stays for
+	// minExtentAge and the grace period, about 45 s, so this also bounds the garbage of one key to 2,900 extents a second.
+	maxCandidates = 1 << 17
 	// maxAttemptsWhenFull lets new candidates replace those that make no progress.
 	maxAttemptsWhenFull = 4
 
