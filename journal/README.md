@@ -19,6 +19,8 @@ The first line of an entry says whether its decision is current, superseded or r
 - [The lock and record protocol](record-protocol.md)
 - [One seek for a cold small GET](small-object-bodies.md)
 - [Tickets as token ranges](write-tickets.md)
+- [The rules of a write as arguments](write-rules.md)
+- [A model of object versions](model-of-versions.md)
 
 ## Disk storage
 
