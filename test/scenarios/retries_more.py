@@ -7,7 +7,7 @@ import time
 
 import moves
 from cluster import Cluster, check_result, check_setup, map_concurrently, wait_until
-from host import find_previous_binary
+from host import build_commit, find_previous_binary
 from retries_late import TAGS, deliver_bytes, encode_request
 from s3 import KIB, MIB, Request, build_bulk_delete, open_connection
 
@@ -81,6 +81,24 @@ def test_delayed_tag_change_crosses_finalization(cluster: Cluster) -> None:
         if key == "finalized":
             cluster.require_command("upgrade", "finalize", "--yes", "--json")
         response = deliver_bytes(cluster, delayed)
+        check(read_tags(cluster, key) == ["new"], "the newer tags", f"{read_tags(cluster, key)} after {response}")
+
+
+def test_delayed_tag_change_crosses_migration(cluster: Cluster) -> None:
+    """A delayed tag change does not undo a newer one that commit 071869f has stored. In the control, the migration precedes both."""
+    cluster.environment["GOMAXPROCS"] = "2"
+    binary, cluster.binary = cluster.binary, build_commit(cluster, "071869f")
+    cluster.start_cluster(4)
+    delayed_requests: dict[str, bytes] = {}
+    for key in "migrated", "control":
+        cluster.put_object(key, b"data")
+        delayed_requests[key] = encode_request(cluster, build_tag_change(key, b"old"))
+        time.sleep(12)
+        cluster.require_success(build_tag_change(key, b"new"), 1)
+        if key == "migrated":
+            cluster.migrate_cluster(binary)
+    for key, check in ("control", check_setup), ("migrated", check_result):
+        response = deliver_bytes(cluster, delayed_requests[key])
         check(read_tags(cluster, key) == ["new"], "the newer tags", f"{read_tags(cluster, key)} after {response}")
 
 
