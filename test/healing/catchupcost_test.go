@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/base/worker"
+	"skerry/internal/cluster/transport"
 	"skerry/internal/kv/catchup"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/pace"
@@ -123,5 +124,47 @@ func TestDiskFollowsItsPeersAtTheRateOfTheWrites(t *testing.T) {
 		}
 		f.requireStoredRecords(damagedServer, "missed", missedCount)
 		assert.LessOrEqual(f, int(f.getCatchUpProgress(damagedServer).LookupCount), 2*missedCount+100)
+	})
+}
+
+func (f *fixture) countHealBytes() (size uint64) {
+	for _, peer := range f.cluster.Nodes[damagedServer].Transport.PeerStats() {
+		size += peer.SentBytes[transport.Heal] + peer.ReceivedBytes[transport.Heal]
+	}
+	return size
+}
+
+// restartWithoutCursors makes damagedServer compare all keys before it votes.
+func (f *fixture) restartWithoutCursors(whileStopped func()) {
+	require.NoError(f, f.getStore(damagedServer).SetState("replica/progress", nil))
+	require.NoError(f, f.getStore(damagedServer).Sync(f.Context()))
+	f.cluster.Stop(damagedServer)
+	whileStopped()
+	time.Sleep(5 * time.Second)
+	f.cluster.Restart(damagedServer)
+	f.waitUntil(time.Minute, "the disk votes", func() bool { return f.cluster.Nodes[damagedServer].Replicas.Status(0).Voting })
+}
+
+func TestComparisonCostsOnlyTheDifferences(t *testing.T) {
+	const keyCount, missedCount = 6000, 10
+	runWithLowCatchUpLimits(t, func(f *fixture) {
+		f.writeRecords("equal", keyCount)
+		time.Sleep(5 * time.Second)
+		f.restartWithoutCursors(func() { f.writeRecords("missed", missedCount) })
+		f.requireStoredRecords(damagedServer, "missed", missedCount)
+		progress := f.getCatchUpProgress(damagedServer)
+		assert.GreaterOrEqual(f, int(progress.ComparedCount), keyCount)
+		assert.LessOrEqual(f, int(progress.LookupCount), 3*missedCount)
+		assert.Less(f, int(f.countHealBytes()), 3*keyCount*(catchUpServerCount-1), "expected at most 3 bytes for each key and peer")
+	})
+}
+
+func TestComparisonCopiesMoreKeysThanOneReplyHolds(t *testing.T) {
+	const missedCount = 1500
+	runWithLowCatchUpLimits(t, func(f *fixture) {
+		f.writeRecords("equal", 100)
+		time.Sleep(5 * time.Second)
+		f.restartWithoutCursors(func() { f.writeRecords("missed", missedCount) })
+		f.requireStoredRecords(damagedServer, "missed", missedCount)
 	})
 }

@@ -102,7 +102,7 @@ func newScenario(seed uint64, random generator) *scenario {
 		hasExtents:         random.drawBool(0.35),
 	}
 	if seed%3 == 1 {
-		plan.catchUpLimits = catchup.Limits{MissedWriteCount: 2, ChangePageSize: 8}
+		plan.catchUpLimits = catchup.Limits{MissedWriteCount: 2, ChangePageSize: 8, RangeKeyCount: 2}
 	}
 	if *forcedSchedule != "" {
 		plan.scheduleIndex = slices.IndexFunc(listSchedules(), func(s schedule) bool { return s.name == *forcedSchedule })

@@ -36,6 +36,7 @@ const (
 	FenceEpoch     Method = 25
 	ExportRecord   Method = 26
 	ScanBatch      Method = 27
+	CompareRanges  Method = 28
 )
 
 // ScanRecords, ScanBatch, GrantLock for a read lock, and ValidateRecord, which a disk refuses instead of seeking.

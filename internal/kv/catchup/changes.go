@@ -10,8 +10,8 @@ import (
 const (
 	// A peer may read a whole page of its log and find no change. That work is paced too. A cursor
 	// that moves by more than maxPageBytes has skipped compacted segments, which cost nothing.
-	logBytesPerComparison = 2 << 10
-	maxPageBytes          = 4 << 20
+	logBytesPerLookup = 2 << 10
+	maxPageBytes      = 4 << 20
 	// maxWriteCredit is about a second of the fastest ingest.
 	maxWriteCredit = 1 << 15
 )
@@ -48,14 +48,14 @@ func (f *Follower) copyChangedKeys(ctx context.Context, pages map[int]pollReply,
 		if page.hasMore && !page.isReset {
 			hasBacklog = true
 			scannedBytes := subtractOrZero(page.next.Position, f.cursors[position].Position+page.skippedBytes)
-			skippedCount = max(skippedCount, int(min(scannedBytes, maxPageBytes)/logBytesPerComparison))
+			skippedCount = max(skippedCount, int(min(scannedBytes, maxPageBytes)/logBytesPerLookup))
 		}
 	}
 	if !hasBacklog {
 		return f.copier.repairKeys(ctx, keys, copyMissing)
 	}
 	copier := f.copier.newPacedCopier()
-	copier.isUnpaced = f.spendWriteCredit(len(keys) + skippedCount/ComparisonsPerCopy)
+	copier.isUnpaced = f.spendWriteCredit(len(keys) + skippedCount/lookupsPerCopy)
 	copier.startCopies(ctx, keys, skippedCount)
 	return copier.wait()
 }

@@ -1,15 +1,17 @@
 package catchup
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format/diskset"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/format/rpc"
-	"skerry/internal/kv/message"
 	"skerry/internal/storage/disk"
 )
 
@@ -51,8 +53,7 @@ func (f *Follower) advanceComparison(ctx context.Context) error {
 	if f.comparison.isInLogOrder {
 		return f.copyInLogOrder(ctx)
 	}
-	keyLimit := f.copier.AdmitScan(ctx)
-	nextKey, keyCount, err := f.copier.comparePage(ctx, f.comparison.nextKey, keyLimit)
+	nextKey, keyCount, err := f.copier.comparePage(ctx, f.comparison.nextKey, true)
 	if err != nil {
 		return err
 	}
@@ -67,46 +68,76 @@ func (f *Follower) advanceComparison(ctx context.Context) error {
 }
 
 // comparePage repairs the local disk for one page of keys, and returns the start of the next or "".
-func (c *Copier) comparePage(ctx context.Context, startAt string, keyLimit int) (nextKey string, keyCount int, err error) {
-	keys, found, nextKey, err := c.scanPage(ctx, startAt, keyLimit)
+// If it fails to copy a key, it also returns both. A caller that paces itself gets pages of comparePageSize.
+func (c *Copier) comparePage(ctx context.Context, startAt string, isPaced bool) (nextKey string, keyCount int, err error) {
+	keyLimit := comparePageSize
+	if c.mayLackDigests() {
+		if isPaced {
+			keyLimit = c.AdmitScan(ctx)
+		}
+		return c.compareListings(ctx, startAt, keyLimit)
+	}
+	if isPaced {
+		keyLimit = DigestsPerCopy * c.admitRecords(ctx, maxDigestPageSize/DigestsPerCopy)
+	}
+	page, err := readLocalPage(c.store, startAt, keyLimit, c.limits.RangeKeyCount)
 	if err != nil {
 		return "", 0, err
 	}
-	keyCount = len(keys)
-	keys = slices.DeleteFunc(keys, func(k *message.ScannedKey) bool {
-		return len(k.Candidates) == 1 && k.Candidates[0].ShardDisks.Has(c.set.Position)
-	})
-	return nextKey, keyCount, c.repairScanned(ctx, keys, found, copyMissing)
-}
-
-// scanPage returns the revisions that the sources, this disk included, have of one page of keys.
-func (c *Copier) scanPage(ctx context.Context, startAt string, keyLimit int) (keys []*message.ScannedKey, found sources, nextKey string, err error) {
-	request := message.ScanRequest{StartAt: startAt, LiveKeyLimit: keyLimit}
-	encoded := request.Append(nil)
-	replies, found, err := c.gatherSources(ctx, rpc.ScanRecords, func(int) []byte { return encoded })
+	changes, nextKey, err := c.gatherDifferences(ctx, &page.compareRequest)
 	if err != nil {
-		return nil, found, "", err
+		return "", 0, err
 	}
-	self := c.set.Position
-	replies.Bodies[self], err = c.voter.AnswerScan(&request)
-	if err != nil {
-		return nil, found, "", err
-	}
-	var merger message.ScanMerger
-	for position := range found.present.Positions() {
-		d := wire.NewDecoder(replies.Bodies[position])
-		merger.Add(position, d)
-		if d.Err() != nil {
-			return nil, found, "", d.Err()
+	var keys []string
+	var presentCount int
+	if len(changes) > 0 {
+		if keys, presentCount, err = c.findLackingKeys(changes, page.listHeldChanges()); err != nil {
+			return "", 0, err
 		}
 	}
-	return merger.ListKeys(), found, merger.NextKey, nil
+	keyCount = page.countKeysBelow(nextKey) + len(keys)
+	keys = append(keys, page.incompleteKeys...)
+	slices.Sort(keys)
+	keys = slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return nextKey != "" && key >= nextKey })
+	copier := c.newPacedCopier()
+	copier.isUnpaced = !isPaced
+	copier.startCopies(ctx, keys, presentCount)
+	return nextKey, keyCount, copier.wait()
+}
+
+// gatherDifferences returns every revision below nextKey that a source of a sufficient round holds,
+// unless its range has the digest of request. nextKey is at most the end of request.
+func (c *Copier) gatherDifferences(ctx context.Context, request *compareRequest) (changes []revisioned.Change, nextKey string, err error) {
+	encoded := request.append(nil)
+	replies, found, err := c.gatherSources(ctx, rpc.CompareRanges, func(int) []byte { return encoded })
+	if err != nil {
+		return nil, "", err
+	}
+	defer replies.Release()
+	nextKey = request.end
+	var previous []byte
+	for position := range (found.present & c.peers).Positions() {
+		// Disks that are up to date send the same bytes, which are decoded once.
+		if bytes.Equal(replies.Bodies[position], previous) && previous != nil {
+			continue
+		}
+		previous = replies.Bodies[position]
+		reply, err := decodeCompareReply(previous)
+		if err != nil {
+			return nil, "", fmt.Errorf("comparison reply of position=%d: %w", position, err)
+		}
+		changes = append(changes, reply.changes...)
+		if reply.nextKey != "" && (nextKey == "" || reply.nextKey < nextKey) {
+			nextKey = reply.nextKey
+		}
+	}
+	return slices.DeleteFunc(changes, func(change revisioned.Change) bool { return nextKey != "" && change.Key >= nextKey }), nextKey, nil
 }
 
 // Compare repairs the disk for one page of keys from start.
 // It returns the start of the next page, or "" after the last.
 func (c *Copier) Compare(ctx context.Context, start string) (next string, err error) {
-	next, keyCount, err := c.comparePage(ctx, start, comparePageSize)
+	next, keyCount, err := c.comparePage(ctx, start, false)
 	if errors.Is(err, disk.ErrFull) && keyCount > 0 {
 		return next, nil // The Follower copies missed revisions when space returns.
 	}

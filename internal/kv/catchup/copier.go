@@ -42,9 +42,10 @@ var (
 // Repair and Compare require that the disk has joined its set.
 type Copier struct {
 	localDisk
-	queue *repairqueue.Queue
-	codec *erasure.Codec
-	pacer Pacer
+	queue  *repairqueue.Queue
+	codec  *erasure.Codec
+	pacer  Pacer
+	limits Limits
 	// window keeps the shards that a slow link has yet to deliver from exceeding slowSourceTimeout.
 	window *inflight.Window
 
@@ -61,8 +62,11 @@ type Copier struct {
 }
 
 // NewCopier returns a Copier for the disk of v. It adds the keys that it cannot repair to queue.
-func NewCopier(v *voter.Voter, queue *repairqueue.Queue, codec *erasure.Codec, pacer Pacer) *Copier {
-	return &Copier{localDisk: newLocalDisk(v), queue: queue, codec: codec, pacer: pacer, window: inflight.NewWindow(minFetchWindow, slowSourceTimeout/2)}
+func NewCopier(v *voter.Voter, queue *repairqueue.Queue, codec *erasure.Codec, pacer Pacer, limits Limits) *Copier {
+	return &Copier{
+		localDisk: newLocalDisk(v), queue: queue, codec: codec, pacer: pacer, limits: limits.applyDefaults(),
+		window: inflight.NewWindow(minFetchWindow, slowSourceTimeout/2),
+	}
 }
 
 // repairMode says how thorough a repair is.

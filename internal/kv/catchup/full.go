@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"skerry/internal/base/wire"
 	"skerry/internal/format/revisioned"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/storage/disk"
@@ -50,4 +52,28 @@ func holdsDeletedRevision(key *message.ScannedKey, position int) bool {
 		return false
 	}
 	return slices.ContainsFunc(key.Candidates[1:], func(older *message.Candidate) bool { return older.Disks.Has(position) })
+}
+
+// scanPage returns the revisions that the sources, this disk included, have of one page of keys.
+func (c *Copier) scanPage(ctx context.Context, startAt string, keyLimit int) (keys []*message.ScannedKey, found sources, nextKey string, err error) {
+	request := message.ScanRequest{StartAt: startAt, LiveKeyLimit: keyLimit}
+	encoded := request.Append(nil)
+	replies, found, err := c.gatherSources(ctx, rpc.ScanRecords, func(int) []byte { return encoded })
+	if err != nil {
+		return nil, found, "", err
+	}
+	self := c.set.Position
+	replies.Bodies[self], err = c.voter.AnswerScan(&request)
+	if err != nil {
+		return nil, found, "", err
+	}
+	var merger message.ScanMerger
+	for position := range found.present.Positions() {
+		d := wire.NewDecoder(replies.Bodies[position])
+		merger.Add(position, d)
+		if d.Err() != nil {
+			return nil, found, "", d.Err()
+		}
+	}
+	return merger.ListKeys(), found, merger.NextKey, nil
 }

@@ -9,10 +9,13 @@ type Limits struct {
 	MissedWriteCount int
 	// ChangePageSize bounds the changes in one poll reply.
 	ChangePageSize int
+	// RangeKeyCount is the number of keys that share a digest.
+	RangeKeyCount int
 }
 
 func (l Limits) applyDefaults() Limits {
 	l.MissedWriteCount = cmp.Or(l.MissedWriteCount, 1<<15)
 	l.ChangePageSize = cmp.Or(l.ChangePageSize, 1024)
+	l.RangeKeyCount = cmp.Or(l.RangeKeyCount, 32)
 	return l
 }

@@ -91,21 +91,6 @@ func (f *Follower) readLogPages(ctx context.Context, pages chan<- *catchuppb.Sca
 	return nil
 }
 
-// listAbsentKeys returns the keys that are neither on this disk nor in seen, and adds all to seen.
-func (f *Follower) listAbsentKeys(keys [][]byte, seen map[string]bool) (absent []string) {
-	for _, encoded := range keys {
-		key := string(encoded)
-		if seen[key] {
-			continue
-		}
-		seen[key] = true
-		if records, err := f.store.Get(key); err != nil || len(records) == 0 {
-			absent = append(absent, key)
-		}
-	}
-	return absent
-}
-
 func (f *Follower) readLogPage(ctx context.Context, peer int, position uint64) (page *catchuppb.ScanLogReply, err error) {
 	request := wire.AppendMessage(nil, &catchuppb.ScanLogRequest{Position: position})
 	// Each abandoned peer extends the timeout, so that a set whose disks are all slow keeps its log order.

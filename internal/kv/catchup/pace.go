@@ -8,8 +8,13 @@ import (
 	"skerry/internal/kv/message"
 )
 
-// ComparisonsPerCopy is the number of compared keys that cost as much as one copied key.
-const ComparisonsPerCopy = 8
+// These are the numbers of keys that cost as much as one copied key.
+const (
+	// lookupsPerCopy counts keys that are looked up or listed.
+	lookupsPerCopy = 8
+	// DigestsPerCopy counts keys that are compared by their digests.
+	DigestsPerCopy = 128
+)
 
 // copyConcurrency lets a copy keep its paced rate when a batch takes several hundred milliseconds.
 const copyConcurrency = 8
@@ -29,7 +34,7 @@ func (c *Copier) admitRecords(ctx context.Context, maxCount int) int {
 
 // AdmitScan waits until a page of keys may be scanned, and returns its size.
 func (c *Copier) AdmitScan(ctx context.Context) (keyCount int) {
-	return ComparisonsPerCopy * c.admitRecords(ctx, message.MaxScanKeyCount/ComparisonsPerCopy)
+	return lookupsPerCopy * c.admitRecords(ctx, message.MaxScanKeyCount/lookupsPerCopy)
 }
 
 // pacedCopier copies a backlog at the rate that the pacer admits, in overlapping batches.
@@ -49,8 +54,8 @@ func (c *Copier) newPacedCopier() *pacedCopier {
 // number of keys that the caller examined and found present.
 func (p *pacedCopier) startCopies(ctx context.Context, keys []string, skippedCount int) {
 	c := p.copier
-	if skippedCount >= ComparisonsPerCopy {
-		p.admitRecords(ctx, skippedCount/ComparisonsPerCopy)
+	if skippedCount >= lookupsPerCopy {
+		p.admitRecords(ctx, skippedCount/lookupsPerCopy)
 	}
 	for len(keys) > 0 {
 		batch := keys[:p.admitRecords(ctx, min(len(keys), comparePageSize))]

@@ -35,6 +35,7 @@ func NewSource(v *voter.Voter, missed *MissedWrites, layout *topology.Tracker) *
 func ListHandlers() map[rpc.Method]func(*Source, voter.Call, []byte) error {
 	return map[rpc.Method]func(*Source, voter.Call, []byte) error{
 		rpc.PollChanges:   (*Source).handlePoll,
+		rpc.CompareRanges: (*Source).handleCompareRanges,
 		rpc.ScanLog:       (*Source).handleScanLog,
 		rpc.ConfirmWrites: (*Source).handleConfirmWrites,
 	}

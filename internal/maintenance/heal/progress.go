@@ -25,7 +25,7 @@ type work struct {
 
 // computeCost takes the number of records and extent shards, of compared keys, and of extent bytes.
 func computeCost(itemCount, comparedCount, extentBytes uint64) uint64 {
-	return (itemCount+comparedCount/catchup.ComparisonsPerCopy)*pace.RecordCost + extentBytes
+	return (itemCount+comparedCount/catchup.DigestsPerCopy)*pace.RecordCost + extentBytes
 }
 
 // subtract is never negative, although a replica's counters restart with each of its incarnations.

@@ -60,6 +60,24 @@ var mutations = []mutation{
 		original: "request.Mode == catchuppb.PollRequest_MISSED_CHANGES", replacement: "true", test: "kv/catchup:TestRestartedPeerSkipsOnlyStoredSpans",
 	},
 	{
+		name: "digests-cover-revisions", directory: "kv/catchup", function: "computeHash",
+		original: "change.Revision.Sequence", replacement: "0", test: "kv/catchup:TestComparisonListsEveryDifferingRevision",
+	},
+	{
+		name: "digests-cover-marks", directory: "kv/catchup", function: "computeHash",
+		original: "revisioned.Marked|revisioned.Tombstone", replacement: "revisioned.Tombstone", test: "kv/catchup:TestComparisonListsEveryDifferingRevision",
+	},
+	{
+		name: "digests-cover-tombstones-and-unmarked-revisions", directory: "kv/catchup", function: "addKey",
+		original:    "l.actual.digest.add(l.hasher.computeHash(change))",
+		replacement: "if record.Flags&(revisioned.Marked|revisioned.Tombstone) == revisioned.Marked { l.actual.digest.add(l.hasher.computeHash(change)) }",
+		test:        "kv/catchup:TestComparisonListsEveryDifferingRevision",
+	},
+	{
+		name: "comparison-ends-with-the-shortest-reply", directory: "kv/catchup", function: "gatherDifferences",
+		original: "nextKey = reply.nextKey", replacement: "_ = nextKey", test: "../test/healing:TestComparisonCopiesMoreKeysThanOneReplyHolds",
+	},
+	{
 		name: "inline-checksum", directory: "storage/log", function: "IsShardValid",
 		replacement: "return true", violations: "content",
 	},
