@@ -2,6 +2,7 @@ package healing
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -10,7 +11,9 @@ import (
 
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/catchup"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/server"
@@ -166,5 +169,67 @@ func TestComparisonCopiesMoreKeysThanOneReplyHolds(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		f.restartWithoutCursors(func() { f.writeRecords("missed", missedCount) })
 		f.requireStoredRecords(damagedServer, "missed", missedCount)
+	})
+}
+
+func TestRebuildAsksOnlyTheSourcesOfTheShards(t *testing.T) {
+	const keyCount = 4000
+	runWithLowCatchUpLimits(t, func(f *fixture) {
+		f.writeRecords("equal", keyCount)
+		time.Sleep(5 * time.Second)
+		startBytes, startLookupCount := f.countHealBytes(), f.getCatchUpProgress(0).LookupCount
+		f.cluster.ReplaceDisk(damagedServer, 0)
+		f.cluster.WaitUntilHealthy()
+		f.requireStoredRecords(damagedServer, "equal", keyCount)
+		assert.Zero(f, f.getCatchUpProgress(damagedServer).LookupCount, "the comparison must find no difference")
+		assert.Equal(f, startLookupCount, f.getCatchUpProgress(0).LookupCount, "the peers must not check the copies")
+
+		records, err := f.getStore(0).Get(formatRecordKey("equal", 0).Name)
+		require.NoError(f, err)
+		recordBytes := len(formatRecordKey("equal", 0).Name) + len(records[0].Header) + message.RecordOverheadBytes
+		sourceCount := 1 + int(records[0].DataShards)
+		assert.Less(f, int(f.countHealBytes()-startBytes), keyCount*sourceCount*recordBytes)
+	})
+}
+
+func TestRebuildCopiesWhatTheLogOfOnePeerLacks(t *testing.T) {
+	const keyCount = 100
+	runWithLowCatchUpLimits(t, func(f *fixture) {
+		f.writeRecords("equal", keyCount)
+		time.Sleep(5 * time.Second)
+		// The rebuild follows the log of the next position.
+		key := formatRecordKey("equal", 0).Name
+		require.NoError(f, f.getStore(damagedServer+1).Remove(key, revisioned.Revision{Token: math.MaxUint64}))
+		f.cluster.ReplaceDisk(damagedServer, 0)
+		f.waitUntil(time.Minute, "the disk votes", func() bool {
+			status := f.cluster.Nodes[damagedServer].Replicas.Status(0)
+			return status.Voting && status.RepairedCount > 0
+		})
+		f.requireStoredRecords(damagedServer, "equal", keyCount)
+	})
+}
+
+func TestTrimmedCursorContinuesInLogOrder(t *testing.T) {
+	const missedCount = 1500
+	configure := func(options *server.NodeOptions) { options.Store.MinArchivedChanges = 1 }
+	runSimulation(t, testnode.Options{ServerCount: 4, Configure: configure}, func(f *fixture) {
+		f.writeRecords("equal", 100)
+		time.Sleep(5 * time.Second)
+		f.cluster.Stop(damagedServer)
+		// The overwrites make the peers compact their logs.
+		for range 4 {
+			f.writeRecords("missed", missedCount)
+			time.Sleep(30 * time.Second)
+		}
+		for peer := range damagedServer {
+			f.cluster.Restart(peer) // It forgets which writes were missed.
+			f.waitForVotingDisks(damagedServer)
+		}
+		f.cluster.Restart(damagedServer)
+		f.waitForVotingDisks(4)
+		f.requireStoredRecords(damagedServer, "missed", missedCount)
+		progress := f.getCatchUpProgress(damagedServer)
+		require.Positive(f, progress.ComparedCount, "the cursors must have been trimmed")
+		assert.Zero(f, progress.LookupCount, "the pass in key order must find no difference")
 	})
 }

@@ -81,7 +81,7 @@ func (f *Follower) estimateMissedWrites(pendingCount uint64) uint64 {
 		}
 	}
 	// Once half of the logs are exhausted, they have reported every committed write.
-	if 2*len(samples) <= f.votingPeers.Count() {
+	if 2*len(samples) <= (f.lastSources.voting & f.peers).Count() {
 		return 0
 	}
 	furthest := slices.MinFunc(samples, func(a, b logSample) int { return cmp.Compare(a.computeRemainingRatio(), b.computeRemainingRatio()) })

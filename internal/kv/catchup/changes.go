@@ -32,6 +32,9 @@ func (f *Follower) applyChanges(ctx context.Context, pages map[int]pollReply) er
 	}
 	for position, page := range pages {
 		f.cursors[position] = page.next
+		if page.isReset && !f.gaps.Has(position) {
+			f.gapStarts[position] = page.findGapStart()
+		}
 		if page.isReset {
 			f.gaps |= diskset.MaskOf(position)
 			f.comparison.gaps &^= diskset.MaskOf(position)

@@ -18,8 +18,8 @@ import (
 // comparePageSize keeps one page's burst of work on the peers to a few milliseconds.
 const comparePageSize = 1024
 
-// comparison is a resumable pass that repairs every key of the set, in key order. On a blank
-// disk it begins with a copy in log order, after which it finds little to repair.
+// comparison is a resumable pass that repairs every key of the set, in key order. It may
+// begin with a copy in log order, after which it finds little to repair.
 type comparison struct {
 	isActive bool
 	gaps     diskset.Mask // cursor gaps that precede the pass, which it closes
@@ -44,7 +44,7 @@ func readComparison(d *wire.Decoder) comparison {
 
 func (f *Follower) startComparison() {
 	if !f.comparison.isActive {
-		f.comparison = comparison{isActive: true, gaps: f.gaps, isInLogOrder: f.isBlank, logPeer: f.set.Position}
+		f.comparison = comparison{isActive: true, gaps: f.gaps, isInLogOrder: f.isBlank || f.listLocatedGaps() != 0, logPeer: f.set.Position}
 		f.comparedBeforePass = f.counters.comparedCount.Load()
 	}
 }
@@ -53,6 +53,9 @@ func (f *Follower) advanceComparison(ctx context.Context) error {
 	if f.comparison.isInLogOrder {
 		return f.copyInLogOrder(ctx)
 	}
+	if f.comparison.nextKey == "" || f.keyOrderStartTime.IsZero() {
+		f.keyOrderStartTime = time.Now()
+	}
 	nextKey, keyCount, err := f.copier.comparePage(ctx, f.comparison.nextKey, true)
 	if err != nil {
 		return err
@@ -60,6 +63,7 @@ func (f *Follower) advanceComparison(ctx context.Context) error {
 	f.counters.comparedCount.Add(uint64(keyCount))
 	f.comparison.nextKey = nextKey
 	if nextKey == "" {
+		f.logger.Info("compared all keys", "keyCount", f.counters.comparedCount.Load()-f.comparedBeforePass, "duration", time.Since(f.keyOrderStartTime))
 		f.gaps &^= f.comparison.gaps
 		f.comparison = comparison{}
 		f.nextPoll = time.Time{}

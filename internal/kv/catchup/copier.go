@@ -159,13 +159,15 @@ func (c *Copier) repairScanned(ctx context.Context, keys []*message.ScannedKey, 
 	if err != nil {
 		return err
 	}
-	if err := c.copyMissingRevisions(ctx, jobs, &found, mode); err != nil {
+	install := func(batch []*repairJob) error { return c.installBatch(ctx, batch, &found, mode) }
+	if err := c.fetchInBatches(ctx, jobs, fetchBatchBytes, install); err != nil {
 		return err
 	}
 	return c.queueFailures(jobs, mode)
 }
 
-func (c *Copier) copyMissingRevisions(ctx context.Context, jobs []*repairJob, found *sources, mode repairMode) error {
+// fetchInBatches reads the shards of the missing revisions, up to about batchBytes from each source at once, and passes each batch to install.
+func (c *Copier) fetchInBatches(ctx context.Context, jobs []*repairJob, batchBytes int, install func([]*repairJob) error) error {
 	remaining := slices.DeleteFunc(slices.Clone(jobs), func(job *repairJob) bool { return len(job.missing) == 0 })
 	var group errgroup.Group
 	slots := make(chan struct{}, fetchConcurrency)
@@ -173,7 +175,7 @@ func (c *Copier) copyMissingRevisions(ctx context.Context, jobs []*repairJob, fo
 		slots <- struct{}{} // before the window, whose latency must not include this wait
 		var batch []*repairJob
 		finishFetch, err := c.window.Acquire(ctx, func(windowSize int) (byteCount int) {
-			batch, byteCount = selectBatch(remaining, windowSize/fetchConcurrency)
+			batch, byteCount = selectBatch(remaining, batchBytes, windowSize/fetchConcurrency)
 			return byteCount
 		})
 		if err != nil {
@@ -187,16 +189,16 @@ func (c *Copier) copyMissingRevisions(ctx context.Context, jobs []*repairJob, fo
 			if err != nil {
 				return err
 			}
-			return c.installBatch(ctx, batch, found, mode)
+			return install(batch)
 		})
 	}
 	return group.Wait()
 }
 
-// selectBatch returns the first jobs, up to about fetchBatchBytes from each source and maxBytes from all.
-func selectBatch(jobs []*repairJob, maxBytes int) (batch []*repairJob, totalBytes int) {
+// selectBatch returns the first jobs, up to about maxSourceBytes from each source and maxBytes from all.
+func selectBatch(jobs []*repairJob, maxSourceBytes, maxBytes int) (batch []*repairJob, totalBytes int) {
 	sourceBytes := 0
-	for len(batch) < len(jobs) && sourceBytes < fetchBatchBytes && totalBytes < maxBytes {
+	for len(batch) < len(jobs) && sourceBytes < maxSourceBytes && totalBytes < maxBytes {
 		for _, revision := range jobs[len(batch)].missing {
 			sourceBytes += int(revision.ShardSize)
 			totalBytes += int(revision.ShardSize) * int(revision.DataShards)

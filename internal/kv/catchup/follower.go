@@ -56,11 +56,13 @@ type Follower struct {
 
 	// The remaining fields belong to the goroutine of Run.
 	catchUpState
-	saved               catchUpState
-	target              *catchUpTarget
-	startTime, nextPoll time.Time
-	// votingPeers are the voting sources of the latest poll.
-	votingPeers diskset.Mask
+	saved                                  catchUpState
+	target                                 *catchUpTarget
+	startTime, nextPoll, keyOrderStartTime time.Time
+	// lastSources are those of the latest poll.
+	lastSources sources
+	// gapStarts has the position at which the gap of each peer in gaps begins, or 0 if that is unknown.
+	gapStarts [diskset.MaxDiskCount]uint64
 	// failedLogPeers are those whose logs a copy in log order has abandoned.
 	failedLogPeers diskset.Mask
 	// nextDeletionKey is where copyDeletions continues.
@@ -184,7 +186,7 @@ func (f *Follower) pollPeers(ctx context.Context) (hasMore bool, err error) {
 		return false, err
 	}
 
-	f.votingPeers = found.voting & f.peers
+	f.lastSources = found
 	f.copier.isUrgent.Store(f.isVoteNeeded(found))
 	polled := map[int]pollReply{}
 	var tokenCeiling uint64

@@ -28,13 +28,12 @@ type latePollResult struct {
 }
 
 // callPeer sends a request to one disk, and waits for it as long as its server is responsive.
-func (f *Follower) callPeer(ctx context.Context, peer int, method rpc.Method, request []byte) ([]byte, error) {
-	replies, err := f.set.Gather(ctx, quorum.GatherPlan{
+func (f *Follower) callPeer(ctx context.Context, peer int, method rpc.Method, request []byte) (*quorum.Replies, error) {
+	return f.set.Gather(ctx, quorum.GatherPlan{
 		Class: transport.Heal, Method: method, Targets: diskset.MaskOf(peer),
 		BuildRequest: func(int) []byte { return request },
 		IsSufficient: func(replies *quorum.Replies) bool { return replies.Accepted != 0 },
 	})
-	return replies.Bodies[peer], err
 }
 
 func (f *Follower) startLatePolls(ctx context.Context, peers diskset.Mask) {
@@ -42,10 +41,10 @@ func (f *Follower) startLatePolls(ctx context.Context, peers diskset.Mask) {
 		request := wire.AppendMessage(nil, f.buildPollRequest(position))
 		f.late.running |= diskset.MaskOf(position)
 		f.workers.Go(func() {
-			body, err := f.callPeer(ctx, position, rpc.PollChanges, request)
+			replies, err := f.callPeer(ctx, position, rpc.PollChanges, request)
 			result := latePollResult{position: position, err: err}
 			if err == nil {
-				result.reply, result.err = decodePollReply(body)
+				result.reply, result.err = decodePollReply(replies.Bodies[position])
 			}
 			f.late.results <- result
 			if result.err == nil && (result.reply.hasMore || len(result.reply.changes) > 0) {

@@ -44,6 +44,8 @@ type MissedWrites struct {
 	limits Limits
 	// acceptedCount counts the writes of holders.
 	acceptedCount atomic.Int64
+	// unreportedEnd follows every copy that a peer may lack although the filter omits it.
+	unreportedEnd atomic.Uint64
 
 	mutex              sync.Mutex               // also orders the store's positions
 	pending            []*trackedWrite          // in log order; the first is unclassified

@@ -23,6 +23,8 @@ const copyConcurrency = 8
 type Pacer interface {
 	// AdmitRecords waits until a batch may be copied, and returns its size, at most maxCount.
 	AdmitRecords(ctx context.Context, set, maxCount int) int
+	// AdmitBulkRecords is AdmitRecords for a copy in log order that asks only the sources of the shards.
+	AdmitBulkRecords(ctx context.Context, set, maxCount int) int
 }
 
 func (c *Copier) admitRecords(ctx context.Context, maxCount int) int {
@@ -61,6 +63,16 @@ func (p *pacedCopier) startCopies(ctx context.Context, keys []string, skippedCou
 		batch := keys[:p.admitRecords(ctx, min(len(keys), comparePageSize))]
 		keys = keys[len(batch):]
 		p.copies.Go(func() error { return c.repairKeys(ctx, batch, copyMissing) })
+	}
+}
+
+// startBulkCopies is startCopies for Copier.copyMarkedRevisions.
+func (p *pacedCopier) startBulkCopies(ctx context.Context, keys []*message.ScannedKey, found *sources, logPeer int) {
+	c := p.copier
+	for len(keys) > 0 {
+		batch := keys[:c.pacer.AdmitBulkRecords(ctx, c.set.Index, len(keys))]
+		keys = keys[len(batch):]
+		p.copies.Go(func() error { return c.copyMarkedRevisions(ctx, batch, found, logPeer) })
 	}
 }
 

@@ -30,6 +30,14 @@ type pollReply struct {
 	remainingChangeCount, skippedBytes uint64
 }
 
+// findGapStart returns the position from which a reset has moved the cursor, or 0 if the peer's log has no such position.
+func (r *pollReply) findGapStart() uint64 {
+	if r.skippedBytes == 0 {
+		return 0
+	}
+	return subtractOrZero(r.next.Position, r.skippedBytes)
+}
+
 func encodeCursor(c cursor) *catchuppb.Cursor {
 	return &catchuppb.Cursor{Run: c.Run, Position: c.Position, AcknowledgedSpans: []byte(c.acknowledged)}
 }

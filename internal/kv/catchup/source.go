@@ -6,14 +6,12 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"skerry/internal/base/wire"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/catchup/catchuppb"
 	"skerry/internal/kv/voter"
-	"skerry/internal/storage/disk"
 )
 
 // Source tells the peers what one incarnation of a disk has stored, and exchanges DiskReports with them.
@@ -60,22 +58,6 @@ func (s *Source) handlePoll(c voter.Call, body []byte) error {
 		reply.tokenCeiling = tokenCeiling
 		reply.report = s.buildReport()
 		return reply.append(state), err
-	})
-	return nil
-}
-
-func (s *Source) handleScanLog(c voter.Call, body []byte) error {
-	request := &catchuppb.ScanLogRequest{}
-	if proto.Unmarshal(body, request) != nil {
-		return errcode.Malformed
-	}
-	s.voter.Serve(c, func() ([]byte, error) {
-		keys, nextPosition, isLast, err := s.store.ScanLog(c.Request.Context(), request.Position, comparePageSize, disk.Heal)
-		reply := &catchuppb.ScanLogReply{NextPosition: nextPosition, IsLast: isLast}
-		for _, key := range keys {
-			reply.Keys = append(reply.Keys, []byte(key))
-		}
-		return wire.AppendMessage(nil, reply), err
 	})
 	return nil
 }

@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"skerry/internal/format"
+	"skerry/internal/kv/catchup/catchuppb"
 	"skerry/internal/kv/message"
+	"skerry/internal/storage/disk"
 )
 
 // Until a cluster is at format version 5, a peer may lack rpc.CompareRanges and the records of a ScanLogReply.
@@ -38,4 +40,14 @@ func (f *Follower) listAbsentKeys(keys [][]byte, seen map[string]bool) (absent [
 		}
 	}
 	return absent
+}
+
+// scanKeys answers a request without ListsRecords.
+func (s *Source) scanKeys(ctx context.Context, position uint64) (*catchuppb.ScanLogReply, error) {
+	keys, nextPosition, isLast, err := s.store.ScanLog(ctx, position, comparePageSize, disk.Heal)
+	reply := &catchuppb.ScanLogReply{NextPosition: nextPosition, IsLast: isLast}
+	for _, key := range keys {
+		reply.Keys = append(reply.Keys, []byte(key))
+	}
+	return reply, err
 }

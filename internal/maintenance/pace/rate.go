@@ -11,6 +11,9 @@ import (
 const (
 	// recordRate is in records per second.
 	recordRate = 30_000
+	// rotatingBulkRecordRate makes the floor of a bulk copy 10,000 records/s, or 50 million in 83 minutes. Such a record
+	// costs a third of the lookups of another, and the schedulers of hard disks bound its reads.
+	rotatingBulkRecordRate = 90_000
 	// byteRate is in extent bytes per second. The floor is 62 MB/s, or 7 TB in 31 h.
 	byteRate = 560_000_000
 	// rotatingByteRate makes the floor 280 MB/s, which is more than a hard disk transfers. Unless the
@@ -25,6 +28,7 @@ const (
 	ByteBatchUnit = 256 << 10
 	// A batch costs a seek on each source, so on hard disks it transfers for at least as long.
 	rotatingRecordBatchSize = 512
+	rotatingBulkBatchSize   = 1024
 	// MaxBatchBytes holds four groups of three shards of 8 MiB parts. The scheduler splits it between clients' reads.
 	MaxBatchBytes = 36 * ByteBatchUnit
 	// On flash a batch saves no seek, and its burst of decoding delays requests.
@@ -80,6 +84,16 @@ func (s setPacing) getByteLimit() rateLimit {
 // A worker that slow sources delay gets larger batches, which they read sequentially.
 func (p *Pacer) AdmitRecords(ctx context.Context, set, maxCount int) int {
 	return p.admitBatch(ctx, p.getSet(set).getRecordLimit(), p.DutyCycle(set), maxCount)
+}
+
+// AdmitBulkRecords is AdmitRecords for the sequential copy that rebuilds the records of an empty disk.
+func (p *Pacer) AdmitBulkRecords(ctx context.Context, set, maxCount int) int {
+	pacing := p.getSet(set)
+	limit := pacing.getRecordLimit()
+	if pacing.state.IsRotating {
+		limit.baseRate, limit.batchUnit = rotatingBulkRecordRate, rotatingBulkBatchSize
+	}
+	return p.admitBatch(ctx, limit, p.DutyCycle(set), maxCount)
 }
 
 // AdmitBytes is AdmitRecords for the bytes of extent shards.

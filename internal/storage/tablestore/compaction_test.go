@@ -74,7 +74,7 @@ func TestCompactionKeepsCorruptionVisible(t *testing.T) {
 }
 
 func TestArchivedChangesAreBounded(t *testing.T) {
-	const minArchivedChanges, keyCount = 100, 2000
+	const minArchivedChanges, keyCount = 10, 2000
 	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
 		cursor := f.Head()
 		for index := range keyCount {

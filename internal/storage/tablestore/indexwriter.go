@@ -10,10 +10,13 @@ import (
 )
 
 // The index retains one archived change per recordsPerArchivedChange records, and at least
-// Options.MinArchivedChanges. Beyond that, following changes saves little over comparing indexes.
+// Options.MinArchivedChanges. They spare a disk the comparison after a reboot; a longer outage costs more
+// to copy than to compare.
 const (
-	recordsPerArchivedChange = 4
-	typicalIndexRowSize      = 192
+	recordsPerArchivedChange = 64
+	// maxTrimmedCount spreads the trimming of a much larger archive over many checkpoints.
+	maxTrimmedCount     = 1 << 18
+	typicalIndexRowSize = 192
 )
 
 // indexWriter builds the batch of one checkpoint.
@@ -198,6 +201,7 @@ func (w *indexWriter) archiveChanges(changes []loggedChange) error {
 
 func (w *indexWriter) trimArchivedChanges() error {
 	limit := max(w.minArchivedChanges, w.summary.recordCount/recordsPerArchivedChange)
+	limit = max(limit, w.summary.archivedChangeCount-maxTrimmedCount)
 	if w.dropsChanges {
 		limit = 0
 	}

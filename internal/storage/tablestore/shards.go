@@ -24,8 +24,8 @@ const (
 	// maxHealGap applies to the healing reads of a hard disk, which transfers it in less than a seek. No client waits for those.
 	maxHealGap = 3 << 19
 	// maxLogScanSize bounds the bytes that one call of ScanLog or ReadChanges reads, so that a
-	// busy hard disk answers well within a peer's timeout.
-	maxLogScanSize = 2 * log.ScanWindowSize
+	// busy hard disk answers well within a peer's timeout. The margin keeps the last entry from costing a third window.
+	maxLogScanSize = 2*log.ScanWindowSize - 136<<10
 )
 
 // ShardRef names a shard for ReadShards.

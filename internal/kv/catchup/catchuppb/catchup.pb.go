@@ -226,7 +226,7 @@ type PollReply struct {
 	Report  *DiskReport `protobuf:"bytes,7,opt,name=report,proto3" json:"report,omitempty"`
 	// An estimate of the changes after next, or 0 if that is unknown or the changes are filtered.
 	RemainingChangeCount uint64 `protobuf:"varint,8,opt,name=remaining_change_count,json=remainingChangeCount,proto3" json:"remaining_change_count,omitempty"`
-	// The bytes of the log between the cursor and next that the sender did not have to read.
+	// The bytes of the log between the cursor and next that the sender did not have to read. It is 0 if the run of the cursor is unknown.
 	SkippedBytes  uint64 `protobuf:"varint,9,opt,name=skipped_bytes,json=skippedBytes,proto3" json:"skipped_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -404,8 +404,10 @@ func (x *DiskReport) GetFreeBytes() uint64 {
 }
 
 type ScanLogRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// Asks for marked_records. A peer that lacks this field sends keys.
+	ListsRecords  bool `protobuf:"varint,2,opt,name=lists_records,json=listsRecords,proto3" json:"lists_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,12 +449,21 @@ func (x *ScanLogRequest) GetPosition() uint64 {
 	return 0
 }
 
-// ScanLogReply holds consecutive keys of a disk's log.
+func (x *ScanLogRequest) GetListsRecords() bool {
+	if x != nil {
+		return x.ListsRecords
+	}
+	return false
+}
+
+// ScanLogReply describes consecutive entries of a disk's log.
 type ScanLogReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	NextPosition  uint64                 `protobuf:"varint,2,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"`
-	IsLast        bool                   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Keys         [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	NextPosition uint64                 `protobuf:"varint,2,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"`
+	IsLast       bool                   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// The key and the record of each entry that holds a marked revision, without its shard, in the positional encoding.
+	MarkedRecords []byte `protobuf:"bytes,4,opt,name=marked_records,json=markedRecords,proto3" json:"marked_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,6 +519,13 @@ func (x *ScanLogReply) GetIsLast() bool {
 	return false
 }
 
+func (x *ScanLogReply) GetMarkedRecords() []byte {
+	if x != nil {
+		return x.MarkedRecords
+	}
+	return nil
+}
+
 var File_kv_catchup_catchuppb_catchup_proto protoreflect.FileDescriptor
 
 const file_kv_catchup_catchuppb_catchup_proto_rawDesc = "" +
@@ -548,13 +566,15 @@ const file_kv_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"isRotating\x12%\n" +
 	"\x0ecapacity_bytes\x18\x05 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18\x06 \x01(\x04R\tfreeBytesJ\x04\b\x03\x10\x04\",\n" +
+	"free_bytes\x18\x06 \x01(\x04R\tfreeBytesJ\x04\b\x03\x10\x04\"Q\n" +
 	"\x0eScanLogRequest\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"`\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12#\n" +
+	"\rlists_records\x18\x02 \x01(\bR\flistsRecords\"\x87\x01\n" +
 	"\fScanLogReply\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12#\n" +
 	"\rnext_position\x18\x02 \x01(\x04R\fnextPosition\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLastB&Z$skerry/internal/kv/catchup/catchuppbb\x06proto3"
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12%\n" +
+	"\x0emarked_records\x18\x04 \x01(\fR\rmarkedRecordsB&Z$skerry/internal/kv/catchup/catchuppbb\x06proto3"
 
 var (
 	file_kv_catchup_catchuppb_catchup_proto_rawDescOnce sync.Once

@@ -78,6 +78,29 @@ var mutations = []mutation{
 		original: "nextKey = reply.nextKey", replacement: "_ = nextKey", test: "../test/healing:TestComparisonCopiesMoreKeysThanOneReplyHolds",
 	},
 	{
+		name: "bulk-copy-of-marked-revisions", directory: "storage/tablestore", function: "ScanMarkedRecords",
+		original: "entry.Record.Flags&revisioned.Marked == 0", replacement: "entry.Record.Revision.IsZero()",
+		test: "storage/tablestore:TestScanMarkedRecords",
+	},
+	{
+		name: "bulk-copy-refuses-unmarked-revisions", directory: "kv/catchup", function: "decodeLogPage",
+		original: "!key.Candidates[0].IsMarked()", replacement: "false", test: "kv/catchup:TestLogPageHoldsOnlyMarkedRevisions",
+	},
+	{
+		name: "bulk-copy-under-the-purge-epoch", directory: "kv/catchup", function: "startMarkedCopies",
+		original: "page.purgeEpoch", replacement: "f.set.View.State().PurgeFloor", test: "kv/catchup:TestBulkCopyPrecedingAPurgeIsRefused",
+	},
+	{
+		name: "bulk-copy-is-a-gap", directory: "kv/catchup", function: "startMarkedCopies",
+		original: "f.source.missed.beginUnreportedCopies()", replacement: "", test: "kv/catchup:TestBulkCopyIsReportedAsAGap",
+	},
+	{
+		name: "comparison-after-bulk-copy", directory: "kv/catchup", function: "advanceComparison",
+		original:    "return f.copyInLogOrder(ctx)",
+		replacement: "err := f.copyInLogOrder(ctx); if !f.comparison.isInLogOrder { f.gaps, f.comparison = 0, comparison{} }; return err",
+		test:        "../test/healing:TestRebuildCopiesWhatTheLogOfOnePeerLacks",
+	},
+	{
 		name: "inline-checksum", directory: "storage/log", function: "IsShardValid",
 		replacement: "return true", violations: "content",
 	},
