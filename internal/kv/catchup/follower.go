@@ -65,6 +65,7 @@ type Follower struct {
 	gapStarts [diskset.MaxDiskCount]uint64
 	// failedLogPeers are those whose logs a copy in log order has abandoned.
 	failedLogPeers diskset.Mask
+	logReader      *logReader // nil unless a copy in log order is running
 	// nextDeletionKey is where copyDeletions continues.
 	nextDeletionKey string
 	held            *heldChanges

@@ -4,12 +4,7 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"skerry/internal/base/wire"
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/format/diskset"
-	"skerry/internal/format/rpc"
 	"skerry/internal/kv/catchup/catchuppb"
 	"skerry/internal/kv/message"
 )
@@ -18,21 +13,10 @@ import (
 // another from where its cursor was trimmed. All disks received their shards in about that order, so the sources
 // read sequentially. This is only an optimization: the pass in key order that follows copies whatever it
 // missed. Any peer's log will do, and so will none.
-const (
-	// logPageSize bounds the entries of one page.
-	logPageSize = 2048
-	// maxLogPagesPerStep bounds the memory of one step.
-	maxLogPagesPerStep = 256
-	// logStepDuration is how long the next poll waits. The batches in flight drain before each poll,
-	// and the pacer ignores the disks' reports once they are 5 s old.
-	logStepDuration = 3 * time.Second
-	// prefetchedLogPageCount lets the reads of the log overlap the waits for the pacer.
-	prefetchedLogPageCount = 2
-	// A peer is abandoned after logAttemptCount failed or late reads of one page. One failure is
-	// tolerated, because the next peer's log must be read from its start.
-	logAttemptCount = 2
-	logPageTimeout  = 3 * time.Second
-)
+
+// logStepDuration is how long the next poll waits. The batches in flight drain before each poll,
+// and the pacer ignores the disks' reports once they are 5 s old.
+const logStepDuration = 3 * time.Second
 
 // selectLogPeer keeps the pass's peer if it is usable, and otherwise restarts in the next usable one's log.
 func (f *Follower) selectLogPeer() (found bool) {
@@ -64,35 +48,55 @@ func (f *Follower) listLocatedGaps() (peers diskset.Mask) {
 // copyInLogOrder copies the keys of some pages of a peer's log, except those that this disk holds.
 func (f *Follower) copyInLogOrder(ctx context.Context) error {
 	pass := &f.comparison
-	if !f.selectLogPeer() {
-		pass.isInLogOrder = false
+	pass.isInLogOrder = f.selectLogPeer()
+	if f.logReader != nil && (!pass.isInLogOrder || f.logReader.peer != pass.logPeer) {
+		f.stopLogReader()
+	}
+	if !pass.isInLogOrder {
 		return nil
 	}
-	pages := make(chan logPage, prefetchedLogPageCount)
-	var reader errgroup.Group
-	reader.Go(func() error {
-		defer close(pages)
-		return f.readLogPages(ctx, pages)
-	})
+	if f.logReader == nil {
+		f.logReader = f.startLogReader(ctx, pass.logPeer, pass.logPosition)
+	}
 	defer f.source.missed.endUnreportedCopies()
 	copier := f.copier.newPacedCopier()
-	last := logPage{ScanLogReply: &catchuppb.ScanLogReply{NextPosition: pass.logPosition}}
-	seen := map[string]bool{}
-	for last = range pages {
-		keys := f.listAbsentKeys(last.Keys, seen)
-		copier.startCopies(ctx, keys, len(last.Keys)-len(keys))
-		f.startMarkedCopies(ctx, copier, last)
-	}
-	if err := reader.Wait(); err != nil {
-		f.logger.Debug("rebuild continues with another peer's log", "position", pass.logPeer, "cause", err)
-		f.failedLogPeers |= diskset.MaskOf(pass.logPeer)
-	}
+	last := f.startPageCopies(ctx, copier)
 	if err := copier.wait(); err != nil {
+		f.stopLogReader()
 		return err
 	}
 	pass.logPosition = last.NextPosition
-	pass.isInLogOrder = !last.IsLast
+	if pass.isInLogOrder = !last.IsLast; last.IsLast {
+		f.stopLogReader()
+	}
 	return nil
+}
+
+// startPageCopies consumes the pages of one step, and returns the last.
+func (f *Follower) startPageCopies(ctx context.Context, copier *pacedCopier) (last logPage) {
+	last.ScanLogReply = &catchuppb.ScanLogReply{NextPosition: f.comparison.logPosition}
+	seen := map[string]bool{}
+	for startTime := time.Now(); !last.IsLast && time.Since(startTime) < logStepDuration; {
+		page, isOpen := <-f.logReader.pages
+		if !isOpen {
+			f.logger.Debug("rebuild continues with another peer's log", "position", f.logReader.peer, "cause", f.logReader.err)
+			f.failedLogPeers |= diskset.MaskOf(f.logReader.peer)
+			f.stopLogReader()
+			break
+		}
+		keys := f.listAbsentKeys(page.Keys, seen)
+		copier.startCopies(ctx, keys, len(page.Keys)-len(keys))
+		f.startMarkedCopies(ctx, copier, page)
+		last = page
+	}
+	return last
+}
+
+func (f *Follower) stopLogReader() {
+	if f.logReader != nil {
+		f.logReader.cancel()
+		f.logReader = nil
+	}
 }
 
 // startMarkedCopies copies the revisions of page that the disk lacks. Only a blank disk copies in bulk,
@@ -114,38 +118,4 @@ func (f *Follower) startMarkedCopies(ctx context.Context, copier *pacedCopier, p
 	found.purgeEpoch = page.purgeEpoch
 	f.source.missed.beginUnreportedCopies()
 	copier.startBulkCopies(ctx, lacking, &found, f.comparison.logPeer)
-}
-
-// readLogPages sends the pages of one step.
-func (f *Follower) readLogPages(ctx context.Context, pages chan<- logPage) error {
-	startTime := time.Now()
-	position := f.comparison.logPosition
-	for range maxLogPagesPerStep {
-		page, err := f.readLogPage(ctx, f.comparison.logPeer, position)
-		if err != nil {
-			return err
-		}
-		pages <- page
-		if page.IsLast || time.Since(startTime) >= logStepDuration {
-			break
-		}
-		position = page.NextPosition
-	}
-	return nil
-}
-
-func (f *Follower) readLogPage(ctx context.Context, peer int, position uint64) (_ logPage, err error) {
-	request := wire.AppendMessage(nil, &catchuppb.ScanLogRequest{Position: position, ListsRecords: true})
-	// Each abandoned peer extends the timeout, so that a set whose disks are all slow keeps its log order.
-	timeout := logPageTimeout << f.failedLogPeers.Count()
-	for range logAttemptCount {
-		attemptContext, cancel := context.WithTimeout(ctx, timeout)
-		var replies *quorum.Replies
-		replies, err = f.callPeer(attemptContext, peer, rpc.ScanLog, request)
-		cancel()
-		if err == nil {
-			return decodeLogPage(replies.Bodies[peer], peer, replies.LowestPurgeEpoch())
-		}
-	}
-	return logPage{}, err
 }

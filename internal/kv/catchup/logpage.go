@@ -49,18 +49,18 @@ func (s *Source) handleScanLog(c voter.Call, body []byte) error {
 		return errcode.Malformed
 	}
 	scan := s.scanMarkedRecords
-	if !request.ListsRecords {
+	if request.ScanBytes == 0 {
 		scan = s.scanKeys
 	}
 	s.voter.Serve(c, func() ([]byte, error) {
-		reply, err := scan(c.Request.Context(), request.Position)
+		reply, err := scan(c.Request.Context(), request)
 		return wire.AppendMessage(nil, reply), err
 	})
 	return nil
 }
 
-func (s *Source) scanMarkedRecords(ctx context.Context, position uint64) (*catchuppb.ScanLogReply, error) {
-	records, nextPosition, isLast, err := s.store.ScanMarkedRecords(ctx, position, logPageSize, disk.Heal)
+func (s *Source) scanMarkedRecords(ctx context.Context, request *catchuppb.ScanLogRequest) (*catchuppb.ScanLogReply, error) {
+	records, nextPosition, isLast, err := s.store.ScanMarkedRecords(ctx, request.Position, int(min(request.ScanBytes, maxLogPageBytes)), disk.Heal)
 	reply := &catchuppb.ScanLogReply{NextPosition: nextPosition, IsLast: isLast}
 	for _, marked := range records {
 		reply.MarkedRecords = appendMarkedRecord(reply.MarkedRecords, marked)

@@ -42,9 +42,9 @@ func (f *Follower) listAbsentKeys(keys [][]byte, seen map[string]bool) (absent [
 	return absent
 }
 
-// scanKeys answers a request without ListsRecords.
-func (s *Source) scanKeys(ctx context.Context, position uint64) (*catchuppb.ScanLogReply, error) {
-	keys, nextPosition, isLast, err := s.store.ScanLog(ctx, position, comparePageSize, disk.Heal)
+// scanKeys answers a request without ScanBytes.
+func (s *Source) scanKeys(ctx context.Context, request *catchuppb.ScanLogRequest) (*catchuppb.ScanLogReply, error) {
+	keys, nextPosition, isLast, err := s.store.ScanLog(ctx, request.Position, comparePageSize, disk.Heal)
 	reply := &catchuppb.ScanLogReply{NextPosition: nextPosition, IsLast: isLast}
 	for _, key := range keys {
 		reply.Keys = append(reply.Keys, []byte(key))

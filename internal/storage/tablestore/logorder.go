@@ -11,22 +11,29 @@ import (
 	"skerry/internal/storage/scheduler"
 )
 
-// ScanMarkedRecords looks up its entries in chunks of lookupChunkSize, lookupConcurrency at a time.
 const (
+	// maxInlineEntrySize covers an entry with the body of the largest inline object.
+	maxInlineEntrySize    = 136 << 10
+	maxScannedRecordCount = 8192
+	// ScanMarkedRecords looks up its entries in chunks of lookupChunkSize, lookupConcurrency at a time.
 	lookupChunkSize   = 64
 	lookupConcurrency = 4
 )
 
-// ScanMarkedRecords returns the marked records among up to limit entries of the log, in order from a position
+// ScanMarkedRecords returns the marked records in about size bytes of the log, in order from a position
 // (0, next of an earlier call, or one of the change log). It omits obsolete entries, so a page may be empty before done.
 // It handles damaged entries as ScanLog does.
-func (s *Store) ScanMarkedRecords(ctx context.Context, from uint64, limit int, priority scheduler.Class) (marked []ShardRef, next uint64, done bool, err error) {
+func (s *Store) ScanMarkedRecords(ctx context.Context, from uint64, size int, priority scheduler.Class) (marked []ShardRef, next uint64, done bool, err error) {
 	var entries []ShardRef
-	next, done, err = s.visitLogEntries(ctx, from, maxLogScanSize, priority, func(e *log.Entry) bool {
+	// A hard disk serves one long read in larger turns than several short ones. The scan ends a little
+	// before the window, so that its last entry needs no further read.
+	reader := s.log.NewReader(ctx, priority)
+	reader.WindowSize = size
+	next, done, err = s.visitLogEntries(reader, from, size-min(size/4, maxInlineEntrySize), func(e *log.Entry) bool {
 		if e.Table == log.RecordTable && e.Kind.HasRecord() {
 			entries = append(entries, ShardRef{Key: e.Key, Record: revisioned.Record{Location: e.Location}})
 		}
-		return len(entries) < limit
+		return len(entries) < maxScannedRecordCount
 	})
 	if err != nil {
 		return nil, from, false, err

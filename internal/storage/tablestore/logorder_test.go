@@ -22,7 +22,7 @@ func TestScanMarkedRecords(t *testing.T) {
 
 		var actual []revisioned.Change
 		for position, isDone := uint64(0), false; !isDone; {
-			marked, next, done, err := f.ScanMarkedRecords(t.Context(), position, 3, disk.Heal)
+			marked, next, done, err := f.ScanMarkedRecords(t.Context(), position, 3000, disk.Heal)
 			require.NoError(t, err)
 			for _, entry := range marked {
 				actual = append(actual, revisioned.Change{Key: entry.Key, Revision: entry.Record.Revision})

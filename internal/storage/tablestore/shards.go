@@ -24,8 +24,8 @@ const (
 	// maxHealGap applies to the healing reads of a hard disk, which transfers it in less than a seek. No client waits for those.
 	maxHealGap = 3 << 19
 	// maxLogScanSize bounds the bytes that one call of ScanLog or ReadChanges reads, so that a
-	// busy hard disk answers well within a peer's timeout. The margin keeps the last entry from costing a third window.
-	maxLogScanSize = 2*log.ScanWindowSize - 136<<10
+	// busy hard disk answers well within a peer's timeout.
+	maxLogScanSize = 2 * log.ScanWindowSize
 )
 
 // ShardRef names a shard for ReadShards.
@@ -151,7 +151,7 @@ func coalesceReads(reads []shardRead, maxGap, segmentEnd uint64) (bounds log.Spa
 // an earlier call). Keys may repeat or be obsolete, and a page may be empty before done.
 // It skips damaged entries, whose keys TakeLostKeys returns later.
 func (s *Store) ScanLog(ctx context.Context, from uint64, limit int, priority scheduler.Class) (keys []string, next uint64, done bool, err error) {
-	next, done, err = s.visitLogEntries(ctx, from, maxLogScanSize, priority, func(e *log.Entry) bool {
+	next, done, err = s.visitLogEntries(s.log.NewReader(ctx, priority), from, maxLogScanSize, func(e *log.Entry) bool {
 		if e.Table == log.RecordTable && len(e.Shard) > 0 {
 			keys = append(keys, e.Key)
 		}
@@ -173,7 +173,7 @@ type LogVerification struct {
 // VerifyLog reads about maxSize bytes of the log from the medium, and verifies each entry and inline
 // shard in them. from is 0 or an earlier NextPosition. It handles damaged entries as ScanLog does.
 func (s *Store) VerifyLog(ctx context.Context, from uint64, maxSize int) (result LogVerification, err error) {
-	result.NextPosition, result.IsDone, err = s.visitLogEntries(ctx, from, maxSize, scheduler.Sweep, func(e *log.Entry) bool {
+	result.NextPosition, result.IsDone, err = s.visitLogEntries(s.log.NewReader(ctx, scheduler.Sweep), from, maxSize, func(e *log.Entry) bool {
 		switch {
 		case e.Table != log.RecordTable || len(e.Shard) == 0:
 		case e.IsShardValid():
@@ -187,17 +187,20 @@ func (s *Store) VerifyLog(ctx context.Context, from uint64, maxSize int) (result
 }
 
 // visitLogEntries passes the valid entries in about maxSize bytes to visit, until that returns false.
-func (s *Store) visitLogEntries(ctx context.Context, from uint64, maxSize int, priority scheduler.Class, visit func(*log.Entry) bool) (next uint64, done bool, err error) {
+// A WindowSize of reader must be at least maxSize, and covers all segments together.
+func (s *Store) visitLogEntries(reader log.Reader, from uint64, maxSize int, visit func(*log.Entry) bool) (next uint64, done bool, err error) {
 	logEnd := s.log.GetEnd()
-	reader := s.log.NewReader(ctx, priority)
 	reader.FindBlockStart = func(position uint64) uint64 {
 		return position - (position-s.log.FindSegment(position).Start)%pagecache.BlockSize
 	}
-	scannedSize := 0
+	scannedSize, windowSize := 0, reader.WindowSize
 	hasCapacity := true
 	for next = from; next < logEnd && hasCapacity; {
 		source := s.log.FindSegment(next)
 		next = max(next, source.Start)
+		if windowSize > 0 {
+			reader.WindowSize = windowSize - scannedSize
+		}
 		err = reader.Scan(log.Span{Start: next, End: source.End}, func(e *log.Entry) bool {
 			if e.Kind.IsValid() {
 				hasCapacity = visit(e)

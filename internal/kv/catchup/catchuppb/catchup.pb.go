@@ -406,8 +406,8 @@ func (x *DiskReport) GetFreeBytes() uint64 {
 type ScanLogRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	// Asks for marked_records. A peer that lacks this field sends keys.
-	ListsRecords  bool `protobuf:"varint,2,opt,name=lists_records,json=listsRecords,proto3" json:"lists_records,omitempty"`
+	// Asks for the marked_records in about so many bytes of the log. Without this field, the peer sends keys.
+	ScanBytes     uint64 `protobuf:"varint,2,opt,name=scan_bytes,json=scanBytes,proto3" json:"scan_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,11 +449,11 @@ func (x *ScanLogRequest) GetPosition() uint64 {
 	return 0
 }
 
-func (x *ScanLogRequest) GetListsRecords() bool {
+func (x *ScanLogRequest) GetScanBytes() uint64 {
 	if x != nil {
-		return x.ListsRecords
+		return x.ScanBytes
 	}
-	return false
+	return 0
 }
 
 // ScanLogReply describes consecutive entries of a disk's log.
@@ -566,10 +566,11 @@ const file_kv_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"isRotating\x12%\n" +
 	"\x0ecapacity_bytes\x18\x05 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18\x06 \x01(\x04R\tfreeBytesJ\x04\b\x03\x10\x04\"Q\n" +
+	"free_bytes\x18\x06 \x01(\x04R\tfreeBytesJ\x04\b\x03\x10\x04\"K\n" +
 	"\x0eScanLogRequest\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\x12#\n" +
-	"\rlists_records\x18\x02 \x01(\bR\flistsRecords\"\x87\x01\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
+	"\n" +
+	"scan_bytes\x18\x02 \x01(\x04R\tscanBytes\"\x87\x01\n" +
 	"\fScanLogReply\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12#\n" +
 	"\rnext_position\x18\x02 \x01(\x04R\fnextPosition\x12\x17\n" +
