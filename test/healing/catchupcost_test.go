@@ -149,7 +149,7 @@ func (f *fixture) restartWithoutCursors(whileStopped func()) {
 }
 
 func TestComparisonCostsOnlyTheDifferences(t *testing.T) {
-	const keyCount, missedCount = 6000, 10
+	const keyCount, missedCount = 17_000, 10 // two pages
 	runWithLowCatchUpLimits(t, func(f *fixture) {
 		f.writeRecords("equal", keyCount)
 		time.Sleep(5 * time.Second)

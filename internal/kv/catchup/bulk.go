@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"errors"
 
 	"skerry/internal/format/diskset"
 	"skerry/internal/kv/message"
@@ -40,6 +41,6 @@ func (c *Copier) copyMarkedRevisions(ctx context.Context, keys []*message.Scanne
 			}
 			job.ReleaseShards()
 		}
-		return c.queueFailures(batch, copyMissing)
+		return errors.Join(c.queueFailures(batch, copyMissing), c.store.Sync(ctx))
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"skerry/internal/base/wire"
@@ -28,6 +29,13 @@ type comparison struct {
 	isInLogOrder bool
 	logPeer      int
 	logPosition  uint64
+}
+
+// keyOrderPass is the part of a comparison that is not stored.
+type keyOrderPass struct {
+	startTime time.Time
+	// nextPage is digested while the peers scan the page before it.
+	nextPage *localPage
 }
 
 func (c *comparison) append(b []byte) []byte {
@@ -53,17 +61,18 @@ func (f *Follower) advanceComparison(ctx context.Context) error {
 	if f.comparison.isInLogOrder {
 		return f.copyInLogOrder(ctx)
 	}
-	if f.comparison.nextKey == "" || f.keyOrderStartTime.IsZero() {
-		f.keyOrderStartTime = time.Now()
+	if f.keyOrderPass.startTime.IsZero() {
+		f.keyOrderPass.startTime = time.Now()
 	}
-	nextKey, keyCount, err := f.copier.comparePage(ctx, f.comparison.nextKey, true)
+	nextKey, keyCount, err := f.copier.comparePage(ctx, f.comparison.nextKey, &f.keyOrderPass)
 	if err != nil {
 		return err
 	}
 	f.counters.comparedCount.Add(uint64(keyCount))
 	f.comparison.nextKey = nextKey
 	if nextKey == "" {
-		f.logger.Info("compared all keys", "keyCount", f.counters.comparedCount.Load()-f.comparedBeforePass, "duration", time.Since(f.keyOrderStartTime))
+		f.logger.Info("compared all keys", "keyCount", f.counters.comparedCount.Load()-f.comparedBeforePass, "duration", time.Since(f.keyOrderPass.startTime))
+		f.keyOrderPass = keyOrderPass{}
 		f.gaps &^= f.comparison.gaps
 		f.comparison = comparison{}
 		f.nextPoll = time.Time{}
@@ -72,9 +81,9 @@ func (f *Follower) advanceComparison(ctx context.Context) error {
 }
 
 // comparePage repairs the local disk for one page of keys, and returns the start of the next or "".
-// If it fails to copy a key, it also returns both. A caller that paces itself gets pages of comparePageSize.
-func (c *Copier) comparePage(ctx context.Context, startAt string, isPaced bool) (nextKey string, keyCount int, err error) {
-	keyLimit := comparePageSize
+// If it fails to copy a key, it also returns both. Without a pass, the caller paces itself, and gets pages of comparePageSize.
+func (c *Copier) comparePage(ctx context.Context, startAt string, pass *keyOrderPass) (nextKey string, keyCount int, err error) {
+	keyLimit, isPaced := comparePageSize, pass != nil
 	if c.mayLackDigests() {
 		if isPaced {
 			keyLimit = c.AdmitScan(ctx)
@@ -84,9 +93,19 @@ func (c *Copier) comparePage(ctx context.Context, startAt string, isPaced bool) 
 	if isPaced {
 		keyLimit = DigestsPerCopy * c.admitRecords(ctx, maxDigestPageSize/DigestsPerCopy)
 	}
-	page, err := readLocalPage(c.store, startAt, keyLimit, c.limits.RangeKeyCount)
+	page, err := c.takeLocalPage(pass, startAt, keyLimit)
 	if err != nil {
 		return "", 0, err
+	}
+	if isPaced && page.end != "" {
+		var reader sync.WaitGroup
+		defer reader.Wait()
+		reader.Go(func() {
+			// After an error, the next call reads that page again.
+			if next, err := readLocalPage(c.store, page.end, keyLimit, c.limits.RangeKeyCount); err == nil {
+				pass.nextPage = next
+			}
+		})
 	}
 	changes, nextKey, err := c.gatherDifferences(ctx, &page.compareRequest)
 	if err != nil {
@@ -107,6 +126,17 @@ func (c *Copier) comparePage(ctx context.Context, startAt string, isPaced bool) 
 	copier.isUnpaced = !isPaced
 	copier.startCopies(ctx, keys, presentCount)
 	return nextKey, keyCount, copier.wait()
+}
+
+// takeLocalPage returns the page that pass has read ahead, if that begins at startAt.
+func (c *Copier) takeLocalPage(pass *keyOrderPass, startAt string, keyLimit int) (*localPage, error) {
+	if pass != nil {
+		page := pass.nextPage
+		if pass.nextPage = nil; page != nil && page.ranges[0].start == startAt {
+			return page, nil
+		}
+	}
+	return readLocalPage(c.store, startAt, keyLimit, c.limits.RangeKeyCount)
 }
 
 // gatherDifferences returns every revision below nextKey that a source of a sufficient round holds,
@@ -141,7 +171,7 @@ func (c *Copier) gatherDifferences(ctx context.Context, request *compareRequest)
 // Compare repairs the disk for one page of keys from start.
 // It returns the start of the next page, or "" after the last.
 func (c *Copier) Compare(ctx context.Context, start string) (next string, err error) {
-	next, keyCount, err := c.comparePage(ctx, start, false)
+	next, keyCount, err := c.comparePage(ctx, start, nil)
 	if errors.Is(err, disk.ErrFull) && keyCount > 0 {
 		return next, nil // The Follower copies missed revisions when space returns.
 	}

@@ -56,9 +56,10 @@ type Follower struct {
 
 	// The remaining fields belong to the goroutine of Run.
 	catchUpState
-	saved                                  catchUpState
-	target                                 *catchUpTarget
-	startTime, nextPoll, keyOrderStartTime time.Time
+	saved               catchUpState
+	target              *catchUpTarget
+	startTime, nextPoll time.Time
+	keyOrderPass        keyOrderPass
 	// lastSources are those of the latest poll.
 	lastSources sources
 	// gapStarts has the position at which the gap of each peer in gaps begins, or 0 if that is unknown.
