@@ -78,9 +78,14 @@ type Rebuilder struct {
 // NewRebuilder returns a Rebuilder that passes each change of the disk's records to observeChanges.
 func NewRebuilder(r *Repairer, observeChanges func([]revisioned.Change)) *Rebuilder {
 	saved := local.LoadState(r.Store, rebuildStateName, decodeTraversal)
+	first := saved
+	// The change log of a new disk has all its records. A scan would count those again that it has received meanwhile.
+	if start := r.Store.GetRunStart(); saved == (traversal{}) && start.Position == 0 {
+		first = traversal{cursor: start}
+	}
 	return &Rebuilder{
 		Repairer: r, observeChanges: observeChanges, Wakeup: worker.NewWakeup(), PhysicalWakeup: worker.NewWakeup(),
-		inspection: saved, repair: saved, saved: saved, status: Status{IsBehind: true}, catchUpEnd: r.Store.Head().Position,
+		inspection: first, repair: first, saved: saved, status: Status{IsBehind: true}, catchUpEnd: r.Store.Head().Position,
 	}
 }
 

@@ -61,6 +61,13 @@ func (s *Store) Head() Cursor {
 	return Cursor{Run: s.runID, Position: s.changes.End}
 }
 
+// GetRunStart returns the Head at the start of this run. Its position is 0 only if the log was empty.
+func (s *Store) GetRunStart() Cursor {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return Cursor{Run: s.runID, Position: s.history.runs[len(s.history.runs)-1].start}
+}
+
 // Resolve returns the position from which a reader at cursor continues: a crash may have cut off
 // the end of cursor.Run. ok is false if the run is unknown or later changes are not retained.
 func (s *Store) Resolve(cursor Cursor) (position uint64, ok bool) {
