@@ -1,6 +1,6 @@
 # A second access key made the first key's writes fail
 
-Status: current.
+Status: superseded by [credits from the disks](disk-credits.md).
 
 The independent model-run check `stress` wrote 1 byte every 3 s with a second key. Then 37-49% of the first key's PUTs failed under heavy load,
 and 79% with a peer round trip of 66 ms.

@@ -43,6 +43,38 @@ A small base needs no grant, so a light load sends almost no message. We rejecte
 Each shard waits for its own disk only, with its bytes in memory. So nothing holds credit while it waits for a client or for another disk.
 The answer also has the time since the disk's last flush. That replaces the gateway's guess, from its own acknowledgments, of whether the disk advances.
 
+## Where the time goes
+
+Emulator, with the default settings and encryption. The runs of 8726206 alternated with those of the first credits (8a30c46b), and MinIO's with those of 23123aa7.
+The limit is 2,300 MB/s: 11 data shards on disks of 209 MB/s. *Transfer* is a disk's bytes at that rate, *seeks* the rest of its busy time. Shares are those of the median run and cover all of it.
+The emulator's report has no 90th percentile. In the model, 90% had finished at 92 to 99% of the total time, because the uploads take turns: there is no long tail.
+
+| Load | System | MB/s, each run | Failed uploads | Half; last, s | Limit, s | Transfer; seeks; idle, % | Written MB a seek |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `puts`: 200 of 50 MiB | 8726206 | 144; 141; 142 | 34; 38; 37 | 21; failed | 4.6 | | 0.5 |
+| | First credits | 597; 678; 690 | 0 | 14.9; 15.5 | | 30; 60; 10 | 0.9 |
+| | **23123aa7** | **690; 748; 708** | 0 | 12.1; 14.8 | | 32; 55; 13 | 1.1 |
+| | MinIO | 988; 1,194; 1,231 | 0 | 8.8; 8.8 | | 48; 38; 14 | 1.6 |
+| `parts`: ten at once | **23123aa7** | **728** | 0 | 11.8; 11.8 | 3.7 | 33; 45; 22 | 1.1 |
+| | MinIO | 390 | 0 | 22.0; 22.0 | | 16; 73; 11 | 0.3 |
+| `stream`: one part at a time | 23123aa7 | 504 | 0 | | 3.7 | About 22; 63; 15 | 0.6 |
+| `overload`: 300 of 40 MiB | 8726206 | 74 | 194 | failed | 5.5 alone | | |
+| | First credits | 247; 235; 231 | 0 | 38; 54 | | 13; 81; 6 | |
+| | **23123aa7** | **240; 238** | 0 | 33; 53 | | 12; 82; 6 | |
+
+The generator counts a failed upload as 60 s, so the rates of 8726206 are too low, in `puts` by a factor of about two, and its shares are unknown. The disks of the later runs are busy, and mostly seek.
+
+**The targets of 1,250 MB/s for `puts` and 900 for `stream` are missed, and MinIO is faster in `puts`.** Its disks write 1.6 MB for each seek, and ours 1.1, where the model has 1.5 to 2.
+Our seeks also take 9 ms instead of 6, which suggests small flushes. The cause is not isolated: record the sizes of the flushes on the emulator next.
+Each gateway there has memory for 32 stripes and about 12 uploads, which bounds a run at 2.5 units. The target needs about 2.6 MB a seek.
+
+**The pipeline's target of 150 ms in `overload` is missed too.** Its worst p99 was 688 ms with 8 failures at 8726206, 211 to 295 ms with the first credits, and 455 and 328 ms at 23123aa7.
+The first two seconds of the burst set it: they had 0.3 to 5 s, and in one run two requests failed. The later seconds have a median of 120 ms.
+In those two, the gateways receive up to 5.8 GB into their buffers on the cores that all servers share. HEAD needs no disk, and slows down too, so the processors are the likely cause.
+The higher figures at 23123aa7 may come from reading ahead sooner. Separate machines were not measured.
+
+In the model, a rebuild of 16 files beside the peak load ran at 55 MB/s, against 46 at 8726206, in one short run each. Other changes lie between them.
+
 ## Seeks of large PUTs
 
 A shard is contiguous, but each of its units of 1 MiB was flushed separately. Model, PUTs of 50 MiB without other load:
@@ -57,7 +89,8 @@ A shard is contiguous, but each of its units of 1 MiB was flushed separately. Mo
 | Three stripes; a spare may be one queue behind | | 1,073, and a third of the reads for repairs | Yes |
 
 **A wrong guess:** the first column promised the target, and the emulator then gave 678 MB/s at 0.9 MB a seek. Its clients were slower than the model's.
-A stripe that took over 100 ms to arrive waited for all earlier ones, so no units ever met. The second column reproduces that.
+A stripe that took over 100 ms to arrive waited for all earlier ones, so no units met. The second column reproduces that.
+The fix gained 18% there, but only 4% on the emulator, within the range of its runs.
 
 ## Seeks of parts
 
@@ -111,5 +144,6 @@ A window cannot slow a writer whose writes are fast: 600 overwrites a second kee
 credit. That limits the rate, and adds no latency for an owner below its share.
 
 We did not start at the garbage limit. In the measured overload, garbage settled by itself at 1.8 times the live bytes, because emptier segments are cheaper to compact.
-Refusing writes there would cost availability to save space that is free. The debt starts at a tolerance that shrinks with the free space. Only tests of one disk cover it.
+Refusing writes there would cost availability to save space that is free. The debt starts at a tolerance that shrinks with the free space. Only tests of one disk cover it, and
+its bound for a small log is 68 segments, where the garbage limit is 4.
 DeleteObjects takes no credits, and can still outrun compaction on a full disk.

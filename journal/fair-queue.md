@@ -1,6 +1,6 @@
 # One fair queue
 
-Status: current.
+Status: current. [Credits from the disks](disk-credits.md) have replaced the write limit.
 
 ## Problem
 
