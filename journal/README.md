@@ -57,6 +57,7 @@ The first line of an entry says whether its decision is current, superseded or r
 
 ## Healing
 
+- [Catching up with 50 million records](catch-up.md)
 - [Finding unreferenced extents](heal-garbage-collection.md)
 - [Rebuilding on hard disks](heal-hard-disks.md)
 - [One repair queue, and healing that nothing single can stop](heal-one-queue.md)
