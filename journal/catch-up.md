@@ -104,8 +104,10 @@ One [full-size run](full-size-run.md) on 16 machines, shortly before commit 7572
 | | Before | After | Target |
 |---|--:|--:|--:|
 | Records copied to an empty disk, beside `pipeline` | 750/s, with a compressed index | 4,400/s, which is 3.2 h | 7,000/s |
-| Comparison | No measurable progress | Not done after 83 s; 4 to 5 minutes, estimated from the servers' 0.2 cores | 5 minutes |
+| Comparison | No measurable progress | Not done after 83 s; 4 to 8 minutes, estimated from the servers' 0.2 cores | 5 minutes |
 
-**The copy misses its target there.** It was not profiled. The model has no processor time, so my guess is the leading peer: its disk idles while it looks up a page and
-while the next request travels, and commits take those gaps. The next step is to read the following page during the lookups. The comparison waits for the slowest of 15 peers
-for each page, which several pages in flight would hide.
+**The copy misses its target there.** The copying server used 0.4 cores, and in one goroutine dump it waited for the leading peer's page. The model has no processor time, so my guess is that this
+peer's disk idles while it looks up a page and while the next request travels, and that commits take those gaps. The next step is to read the following page during the lookups.
+
+The comparison waited for its round in that run, and a peer scanned for a fifth of the time. That fits a page of 16,384 keys, which takes 35 ms, and a round that waits twice that and 100 ms for its
+slowest peer; the pass would then take 8 minutes. A page now has 65,536 keys, which gives at most 4.6 minutes by the same calculation.

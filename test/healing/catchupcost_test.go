@@ -27,7 +27,7 @@ const catchUpServerCount = 8
 
 func runWithLowCatchUpLimits(t *testing.T, test func(*fixture)) {
 	configure := func(options *server.NodeOptions) {
-		options.CatchUpLimits = catchup.Limits{MissedWriteCount: 64, ChangePageSize: 32}
+		options.CatchUpLimits = catchup.Limits{MissedWriteCount: 64, ChangePageSize: 32, DigestPageSize: 2048}
 		options.Store.SegmentSize = 1 << 20
 	}
 	runSimulation(t, testnode.Options{ServerCount: catchUpServerCount, Configure: configure}, func(f *fixture) {
@@ -149,7 +149,7 @@ func (f *fixture) restartWithoutCursors(whileStopped func()) {
 }
 
 func TestComparisonCostsOnlyTheDifferences(t *testing.T) {
-	const keyCount, missedCount = 17_000, 10 // two pages
+	const keyCount, missedCount = 6000, 10
 	runWithLowCatchUpLimits(t, func(f *fixture) {
 		f.writeRecords("equal", keyCount)
 		time.Sleep(5 * time.Second)

@@ -91,7 +91,7 @@ func (c *Copier) comparePage(ctx context.Context, startAt string, pass *keyOrder
 		return c.compareListings(ctx, startAt, keyLimit)
 	}
 	if isPaced {
-		keyLimit = DigestsPerCopy * c.admitRecords(ctx, maxDigestPageSize/DigestsPerCopy)
+		keyLimit = DigestsPerCopy * c.admitRecords(ctx, c.limits.DigestPageSize/DigestsPerCopy)
 	}
 	page, err := c.takeLocalPage(pass, startAt, keyLimit)
 	if err != nil {

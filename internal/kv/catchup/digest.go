@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// maxDigestPageSize is the number of keys in one request, which a peer scans in about 10 ms.
-	maxDigestPageSize = 1 << 14
+	// maxDigestPageSize is the number of keys in one request, which a peer scans in about 130 ms.
+	// A round waits up to 100 ms more for its slowest peer, which would dominate a smaller page.
+	maxDigestPageSize = 1 << 16
 	// A reply ends once its ranges have maxExcessKeyCount keys more than the asker's, or at maxListingBytes.
 	maxExcessKeyCount = 1024
 	maxListingBytes   = 4 << 20

@@ -11,11 +11,14 @@ type Limits struct {
 	ChangePageSize int
 	// RangeKeyCount is the number of keys that share a digest.
 	RangeKeyCount int
+	// DigestPageSize bounds the keys of one round of a comparison. It is a multiple of DigestsPerCopy.
+	DigestPageSize int
 }
 
 func (l Limits) applyDefaults() Limits {
 	l.MissedWriteCount = cmp.Or(l.MissedWriteCount, 1<<15)
 	l.ChangePageSize = cmp.Or(l.ChangePageSize, 1024)
 	l.RangeKeyCount = cmp.Or(l.RangeKeyCount, 32)
+	l.DigestPageSize = cmp.Or(l.DigestPageSize, maxDigestPageSize)
 	return l
 }
