@@ -20,7 +20,7 @@ The searches share one queue, in which the undetected mutations take turns. Befo
 
 Five searches needed 45 to 225 seeds (`majority-clock`, `stall-before-arrival`, `empty-disks-after-purge`, `extent-confirmation`, and `relocation-condition` with the
 expensive seeds of moves). `frozen-clock` went from 89 seeds to over 240 after an unrelated change. Existing Go tests now detect these six. The others needed at most 44 and 60 seeds on two commits.
-The cost: nothing shows any more that the simulation can report the violations `expiry` and `recovery`.
+Nothing then showed that the simulation can report the violations `expiry` and `recovery`, so two more mutations cause them within a few seeds.
 
 A new assertion made every seed of one mutation panic before its violation. Such a search would have run all 4,000 seeds, so it now ends after 50 failures of another kind.
 

@@ -213,6 +213,15 @@ var mutations = []mutation{
 		original: "v.Snapshot != s.snapshot", replacement: "false",
 		test: "storage/tablestore:TestPrefetchedRowsFollowConcurrentWrites",
 	},
+	// These two show that the simulation can report their violations.
+	{
+		name: "age-of-uploads", directory: "object/multipart", function: "expireUpload",
+		original: "now.Add(-maxIdle)", replacement: "now.Add(maxIdle)", violations: "expiry",
+	},
+	{
+		name: "recovery-after-purge", directory: "cluster/quorum", function: "dropSuperseded",
+		original: "acceptsMissedPurge ||", replacement: "", violations: "recovery", firstSeed: 4, schedule: "replacementAfterPurge",
+	},
 	{
 		name: "majority-clock", directory: "cluster/quorum", function: "MajorityTime",
 		replacement: "wall, _ := s.Transport.Clock().WallTime(s.Transport.Self()); return wall, nil",
