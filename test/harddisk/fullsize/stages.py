@@ -110,8 +110,8 @@ class Stages:
             ):
                 shutil.copyfileobj(trace, copy)
 
-    def measure_faults(self, name: str) -> None:
-        for number in range(1, self.options.repeats + 1):
+    def measure_faults(self, name: str, pair_count: int) -> None:
+        for number in range(1, pair_count + 1):
             self.measure_pipeline(f"{name}-unmonitored-{number}", FAULT_SECONDS, is_monitored=False, pauses_server=True)
             self.measure_pipeline(f"{name}-{number}", FAULT_SECONDS, pauses_server=True)
 
@@ -138,18 +138,18 @@ class Stages:
             self.events.add_event("error", text="the rebuild of the extents did not begin")
         self.begin_stage("delays on")
         self.machine.set_delay(True)
-        self.measure_faults("fault-extents")
+        self.measure_faults("fault-extents", self.options.repeats)
 
     def run_comparison(self) -> None:
         self.modify_replaced_disk("deleting cursors", "forget", CATCH_UP_STATE_NAME)
-        self.measure_pipeline("comparison", self.options.healing_seconds, begin_healing=lambda: self.machine.start_servers([REPLACED_SERVER]))
+        self.measure_pipeline("comparison", self.options.comparison_seconds, begin_healing=lambda: self.machine.start_servers([REPLACED_SERVER]))
 
     def run_records(self) -> None:
         self.begin_stage("replacing the disk")
         if REPLACED_SERVER in self.machine.disks:
             self.machine.exchange_disk(REPLACED_SERVER)
-        self.measure_pipeline("records", self.options.healing_seconds, begin_healing=lambda: self.machine.submit_replacement(REPLACED_SERVER))
-        self.measure_faults("fault-records")
+        self.measure_pipeline("records", self.options.records_seconds, begin_healing=lambda: self.machine.submit_replacement(REPLACED_SERVER))
+        self.measure_faults("fault-records", 1)
 
     def run_ingest(self) -> None:
         self.run_closed_loop("ingest", "put --size 64-96 --clients 2000", INGEST_SECONDS, is_seeded=False)
