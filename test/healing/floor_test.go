@@ -54,9 +54,9 @@ func (f *fixture) measureRateAtFloor(total uint64, getDone func() uint64) float6
 }
 
 // measureRecordRateAtFloor raises the round trip to 100 ms, and starts a rebuild after delay.
-func (f *fixture) measureRecordRateAtFloor(delay time.Duration) float64 {
+func (f *fixture) measureRecordRateAtFloor(delay time.Duration, objectSize int) float64 {
 	const recordCount = 21_000 // lasts beyond a poll, and long enough to make up for it
-	f.putEqualObjects(recordCount, 100)
+	f.putEqualObjects(recordCount, objectSize)
 	f.cluster.Network.SetDefaultLink(memnet.Link{Delay: 50 * time.Millisecond})
 	time.Sleep(delay)
 	replicas := f.cluster.Nodes[damagedServer].Replicas
@@ -66,14 +66,15 @@ func (f *fixture) measureRecordRateAtFloor(delay time.Duration) float64 {
 func TestRebuildOfRecordsDeliversFloorRate(t *testing.T) {
 	runWithLargeSegments(t, func(f *fixture) {
 		// After 15 s, the links' flow control has measured the new round trip.
-		assert.GreaterOrEqual(f, f.measureRecordRateAtFloor(15*time.Second), float64(floorRecordsPerSecond))
+		assert.GreaterOrEqual(f, f.measureRecordRateAtFloor(15*time.Second, 100), float64(floorRecordsPerSecond))
 	})
 }
 
 func TestRebuildDeliversFloorRateJustAfterTheRoundTripRises(t *testing.T) {
 	runWithLargeSegments(t, func(f *fixture) {
 		var violation error
-		if rate := f.measureRecordRateAtFloor(0); rate < floorRecordsPerSecond {
+		// With smaller objects, the bulk copy sends so few bytes that it sometimes reaches the rate.
+		if rate := f.measureRecordRateAtFloor(0, 600); rate < floorRecordsPerSecond {
 			violation = fmt.Errorf("rate=%.0f records/s, expected at least %d", rate, floorRecordsPerSecond)
 		}
 		knownbug.Expect(f, "for 10 s, the send window takes a higher round trip for a queue", violation)
