@@ -82,8 +82,8 @@ func (v *Volume) checkIdentity() error {
 
 // replaceDamagedIdentity moves the identity file to other sectors, and verifies it there.
 func (v *Volume) replaceDamagedIdentity() error {
-	v.identity.mutex.Lock()
-	defer v.identity.mutex.Unlock()
+	v.identity.writePermit <- struct{}{}
+	defer func() { <-v.identity.writePermit }()
 	if err := v.writeIdentity(v.identity.current.Load()); err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package volume
 import (
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,8 +13,9 @@ import (
 
 // identityState mirrors the identity file of an open Volume.
 type identityState struct {
-	// mutex serializes rewrites of the identity file. It is held during I/O, with no other lock.
-	mutex sync.Mutex
+	// writePermit serializes rewrites of the identity file. It is held during I/O and waits for space, with no other lock.
+	// A goroutine that waited for a mutex instead would stop virtual time.
+	writePermit chan struct{}
 	// current changes only after the identity file is durable.
 	current atomic.Pointer[identityContent]
 }
@@ -43,8 +43,8 @@ func (v *Volume) RaiseVersions(minimum format.Versions) error {
 	// The goroutine lets the caller return when the watchdog finds the disk hung.
 	result := make(chan error, 1)
 	go func() {
-		v.identity.mutex.Lock()
-		defer v.identity.mutex.Unlock()
+		v.identity.writePermit <- struct{}{}
+		defer func() { <-v.identity.writePermit }()
 		result <- v.Device.RunCritical("raise format version", func() error { return v.writeVersions(minimum) })
 	}()
 	select {

@@ -4,7 +4,10 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -68,5 +71,31 @@ func TestDiskOfANewerReleaseIsRefusedWithoutAWrite(t *testing.T) {
 		_, err := disk.Open(f.Options)
 		require.ErrorIs(t, err, format.ErrUnsupported)
 		require.Equal(t, hookfs.Lookup|hookfs.Read, operations)
+	})
+}
+
+func TestConcurrentRaisesWaitForSpace(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		f := testdisk.NewWithFormat(t, format.OldestWritable)
+		var isFull atomic.Bool
+		f.Options.FS = hookfs.Wrap(f.Memory, func(call hookfs.Call) (int, error) {
+			if call.Operation == hookfs.Write && isFull.Load() {
+				return 0, syscall.ENOSPC
+			}
+			return call.Run()
+		})
+		f.Reopen()
+		isFull.Store(true)
+		results := make(chan error, 2)
+		raised := format.Versions{Disk: format.Newest, Cluster: format.Newest}
+		for _, minimum := range []format.Versions{{Disk: format.Newest, Cluster: format.OldestWritable}, raised} {
+			go func() { results <- f.Volume.RaiseVersions(minimum) }()
+		}
+		time.Sleep(time.Second)
+		require.Empty(t, results)
+		isFull.Store(false)
+		require.NoError(t, <-results)
+		require.NoError(t, <-results)
+		require.Equal(t, raised, f.Volume.Versions())
 	})
 }

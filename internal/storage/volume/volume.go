@@ -73,6 +73,7 @@ type Volume struct {
 // New does no I/O.
 func New(options Options) *Volume {
 	v := &Volume{Logger: options.Logger, Space: NewSpace(), FlashSpace: cmp.Or(options.FlashSpace, NewSpace()), options: options}
+	v.identity.writePermit = make(chan struct{}, 1)
 	fs := options.FS
 	if options.FlashDirectory != "" {
 		v.fence = &fence{pathPrefix: path.Clean(options.Directory) + "/"}
