@@ -369,3 +369,4 @@ The first line of an entry says whether its decision is current, superseded or r
 - [`status` omitted a cut link between two other servers](status-cut-link.md)
 - [partNumber returned another part](bug-part-number.md)
 - [s3fs left objects after a successful rm](bug-bulk-deletion-errors.md)
+- [A PUT got 507 after the status had shown free space](bugs/full-report-outlasted-status.md)

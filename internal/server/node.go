@@ -171,8 +171,9 @@ func NewNode(options NodeOptions) (*Node, error) {
 		Pacer: n.Pacer, Logger: options.Logger,
 	})
 	fingerprint := cluster.Servers[options.Self].ComputeFingerprint(options.MachineID)
+	faultReporter := quorum.NewFaultReporter(n.Transport, n.Sets, n.getDiskCondition)
 	n.Admin = admin.NewCommandServer(admin.Options{
-		Admission: n.Admission,
+		Admission: n.Admission, Faults: faultReporter,
 		CopySource: &diskcopy.Source{
 			Self: options.Self, FS: cmp.Or(options.Store.FS, vfs.Default), Disks: n.Disks, LayoutRecord: n.LayoutRecord, Pacer: n.Pacer,
 			Fingerprint: fingerprint, Logger: options.Logger,
@@ -187,7 +188,6 @@ func NewNode(options NodeOptions) (*Node, error) {
 	if options.BeforeStart != nil {
 		options.BeforeStart(n)
 	}
-	faultReporter := quorum.NewFaultReporter(n.Transport, n.Sets, n.getDiskCondition)
 	n.Transport.Start()
 	go faultReporter.Run()
 	n.Locks.Start()

@@ -14,6 +14,7 @@ import (
 
 	"skerry/internal/api/admission"
 	"skerry/internal/api/metrics/traffic"
+	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/config"
@@ -50,6 +51,7 @@ type Options struct {
 	ReadAccounts func(context.Context, *disk.Store) (map[string]disk.Totals, error)
 	Admission    *admission.Controller
 	Transport    *transport.Transport
+	Faults       *quorum.FaultReporter
 	Disks        *localdisk.Manager
 	Replicas     *replica.Registry
 	Records      *kv.Store

@@ -136,6 +136,7 @@ func (s *CommandServer) describeServer(ctx context.Context, _ noArguments) (heal
 	return s.description.getResult(ctx, func() health.ServerStatus {
 		s.options.Healer.AwaitInspection(s.ctx)
 		status := s.GetLocalStatus()
+		s.options.Faults.ReportRegainedSpace()
 		status.ObservedProblems = s.listObservedProblems()
 		status.DisconnectedPeers = s.listDisconnectedPeers()
 		return status

@@ -105,8 +105,12 @@ type FaultReporter struct {
 	transport        *transport.Transport
 	sets             *Sets
 	getDiskCondition func(set int) DiskCondition
-	// hasReportedFull is set if the latest sent report had fullSets. Only Run uses it.
-	hasReportedFull bool
+
+	// sendMutex keeps the reports in the order of their conditions. It precedes mutex.
+	sendMutex sync.Mutex
+	// latest was sent to recipients.
+	latest     faultReport
+	recipients []int
 
 	mutex sync.Mutex
 	peers map[int]*peerFaults // by server
@@ -136,6 +140,8 @@ func (r *FaultReporter) Run() {
 }
 
 func (r *FaultReporter) sendReport(sets []*Set) {
+	r.sendMutex.Lock()
+	defer r.sendMutex.Unlock()
 	var report faultReport
 	var servers []int
 	for _, set := range sets {
@@ -165,13 +171,29 @@ func (r *FaultReporter) sendReport(sets []*Set) {
 			report.stutteringServers = append(report.stutteringServers, server)
 		}
 	}
-	if report.isEmpty() && !r.hasReportedFull {
+	if report.isEmpty() && len(r.latest.fullSets) == 0 {
 		return
 	}
-	r.hasReportedFull = len(report.fullSets) > 0
+	r.latest, r.recipients = report, servers
 	message := report.append(nil)
 	for _, server := range servers {
 		r.transport.NotifyLazy(server, transport.Control, rpc.ReportFaults, message)
+	}
+}
+
+// ReportRegainedSpace tells the peers at once about the disks that are no longer full. It precedes
+// a status, because a client that sees the free space there expects its next write to succeed.
+func (r *FaultReporter) ReportRegainedSpace() {
+	r.sendMutex.Lock()
+	defer r.sendMutex.Unlock()
+	fullCount := len(r.latest.fullSets)
+	r.latest.fullSets = slices.DeleteFunc(r.latest.fullSets, func(set int) bool { return !r.getDiskCondition(set).IsFull })
+	if len(r.latest.fullSets) == fullCount {
+		return
+	}
+	message := r.latest.append(nil)
+	for _, server := range r.recipients {
+		r.transport.Notify(server, transport.Control, rpc.ReportFaults, message)
 	}
 }
 

@@ -35,6 +35,21 @@ func TestLaterReportWithdrawsFullDisk(t *testing.T) {
 	}
 }
 
+func TestRegainedSpaceIsReportedBeforeTheNextInterval(t *testing.T) {
+	runScriptedSet(t, func(t *testing.T, s *scriptedSet) {
+		s.sendReports(DiskCondition{IsFull: true})
+		for _, isFull := range []bool{true, false} {
+			time.Sleep(faultReportInterval / 10)
+			for position := range s.disks {
+				s.disks[position].condition.IsFull = isFull
+				s.disks[position].reporter.ReportRegainedSpace()
+			}
+			time.Sleep(faultReportInterval / 10)
+			require.Equal(t, isFull, s.IsFull())
+		}
+	})
+}
+
 func TestReportDoesNotWithdrawRefusalThatItsSenderHasNotReported(t *testing.T) {
 	runScriptedSet(t, func(t *testing.T, s *scriptedSet) {
 		for position := range s.Servers {
