@@ -55,3 +55,19 @@ in 2,500 reads. That is 3,000 entries for each second of disk time instead of 16
 Recording the dead entries at each checkpoint was the alternative. It spares only their lookups: a live entry's row must be rewritten, and that needs its content.
 
 Sequential readers now use the class of maintenance. While the index is too large, they also drop the pages that they had to read.
+
+## Result
+
+`test/harddisk/run --evict-index --rebuild-gib 3 fault` without encryption, with `index_cache: 8MiB`, which holds about half of the rows. Both commits ran at once, on 16 cores each.
+**This is one run:** two more did not finish within our limit of 215 s, on a host that withheld many of its cores. In this one, 5% of the emulator's timers were late.
+
+| | 8726206 | f6ca95a2 |
+|---|--:|--:|
+| Worst p99, ms (aim: 250) | 340 | **176** |
+| GET; HEAD; LIST; range, ms | 340; 150; 254; 291 | 147; 60; 133; 123 |
+| Failed requests | 7 | 0 |
+| Rebuild, MB/s | 21 | 48.5 |
+| Read seeks per disk and second | 50 | 37 |
+
+The earlier run of 8726206 had 934 ms, so its own spread is large. The new commit also has other changes, and these were measured only together. This benchmark evicts the
+page cache, so it exercises the refusals but not the choice of ranges. Half of a full-size index in memory has not been measured.

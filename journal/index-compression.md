@@ -61,6 +61,8 @@ We had planned to remove the placeholders of extents. All three of their rows ar
 | The checksum beside the ETag too | 82.6 |
 | **As built,** with the fields that the prototype dropped | **84.7** |
 
+At the full count, the index of a disk then measured 5.81 GB, against 16.2 GB at 8726206.
+
 The audit had expected 14% from a binary ETag and no request list. Most of the gain is from the order instead: a match costs Zstandard about 3 bytes,
 and the plain row alternates between random and constant bytes a dozen times.
 
