@@ -141,6 +141,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Flaky test of pre-written segments](flaky-prewrite-test.md)
 - [The duration of CI](ci-schedule.md)
 - [The earlier forms of loosened tests](loosened-tests.md)
+- [A model's review of the tests that changed after commit 8726206](review-of-changed-tests.md)
 
 ## Measurements
 
