@@ -63,6 +63,14 @@ func TestRollbackToTheVersion4ReleaseAfterACrashDuringARebuild(t *testing.T) {
 	l.readBack()
 }
 
+func TestVersion4ReleaseReplacesADirectoryForTheNewCommand(t *testing.T) {
+	c := cluster.New(t, cluster.Options{Binary: findVersion4Binary(t)})
+	c.Binary = cluster.FindBinary(t)
+	c.WipeDisk(1, 0)
+	runCommand(t, c, "disk", "replace", "--allow-directories", "server1", c.DiskPath(1, 0))
+	c.WaitForState("healthy", time.Minute)
+}
+
 func TestOlderClusterRollsThroughTheVersion4Release(t *testing.T) {
 	older := findVersion4Binary(t)
 	c := extractCluster(t, firstReleaseArchive)

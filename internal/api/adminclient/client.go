@@ -173,7 +173,12 @@ func (c *Client) RevokeKey(ctx context.Context, id admin.KeyID) (admin.KeyID, er
 
 // ReplaceDisk calls admin.CommandServer.ReplaceDisk.
 func (c *Client) ReplaceDisk(ctx context.Context, request admin.DiskRequest) (health.DiskStatus, error) {
-	return sendCommand[health.DiskStatus](ctx, c, "disk/replace", request)
+	status, err := sendCommand[health.DiskStatus](ctx, c, "disk/replace", request)
+	if request.AllowsDirectory && isAllowsDirectoryUnknown(err) {
+		request.AllowsDirectory = false
+		return c.ReplaceDisk(ctx, request)
+	}
+	return status, err
 }
 
 // DrainServer calls admin.CommandServer.DrainServer.
