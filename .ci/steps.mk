@@ -1,8 +1,8 @@
 # The steps of .ci/run. Each recipe is one Bash script.
 
 # These have timeouts in real time, or delay a step that has. The other steps get only the processor time that these leave.
-real_time_steps := build build-static build-releases test rollback newest-haproxy race race-servers regression-scenarios open-bug-scenarios
-background_steps := lint-go lint-python typecheck-python build-race build-simulation race-virtual-time transfer \
+real_time_steps := build build-static build-releases test rollback newest-haproxy race race-healing-processes race-servers regression-scenarios open-bug-scenarios
+background_steps := lint-go lint-python typecheck-python build-race build-simulation race-healing race-virtual-time transfer \
 	mutations-by-tests mutations-by-seeds slot-move-seeds machine-move-seeds seeds determinism vet tidy format-go
 steps := $(real_time_steps) $(background_steps)
 
@@ -33,9 +33,9 @@ ifeq ($(MAKECMDGOALS),)
 vet lint-go transfer mutations-by-tests build-static: build
 build-releases: build-static
 newest-haproxy: rollback
-race: test build-race
+race race-healing-processes: test build-race
 race-servers open-bug-scenarios: test
-race-virtual-time: build-race
+race-healing race-virtual-time: build-race
 slot-move-seeds: build-simulation
 seeds: slot-move-seeds
 machine-move-seeds: seeds
@@ -103,12 +103,21 @@ newest-haproxy: build
 	export SKERRY_TEST_BINARY=$$BUILD_DIRECTORY/skerry PATH=$$BUILD_DIRECTORY/haproxy/bin:$$PATH
 	go test -count 1 ./test/clients ./test/faults -run 'Proxy|RollingRestart'
 
-# The omitted packages of test/ run their servers as processes without the race detector.
+# test/healing has its own steps. The other omitted packages of test/ run their servers as processes without the race detector.
 race: build
 	export SKERRY_TEST_BINARY=$$BUILD_DIRECTORY/skerry
-	packages=$$(go list ./test/... ./... | grep -vE '^skerry/test/(clients|cluster|compatibility|faults|load|operations)$$' |
+	packages=$$(go list ./test/... ./... | grep -vE '^skerry/test/(clients|cluster|compatibility|faults|healing|load|operations)$$' |
 		grep -vxF $(addprefix -e ,$(virtual_time_packages)))
 	go test -race -timeout 40m -p $(race_package_count) $$packages
+
+# The longest step.
+race-healing: build
+	export SKERRY_TEST_BINARY=$$BUILD_DIRECTORY/skerry
+	go test -race -timeout 120m ./test/healing -parallel $(JOBS) -skip '^TestProcesses'
+
+race-healing-processes: build
+	export SKERRY_TEST_BINARY=$$BUILD_DIRECTORY/skerry
+	go test -race -timeout 40m ./test/healing -run '^TestProcesses'
 
 race-virtual-time:
 	go test -race -timeout 40m -p $(race_package_count) $(virtual_time_packages)

@@ -31,12 +31,29 @@ A new assertion made every seed of one mutation panic before its violation. Such
 | Parallel tests in one process | Not possible: the race detector of Go 1.26 crashes if two timers of a bubble fire at once |
 | `virtualtime.Test` starts a process | Not built. The code around the call would run twice, or see nothing of the test |
 | A wrapper for `go test -exec` | Not built. Only CI would gain |
-| `TestMain` starts the processes | Chosen, for eight packages. `go test` no longer caches their results |
+| `TestMain` starts the processes | Chosen, for eight packages. `test/healing` already started its own, from the fixture that wraps each whole test. `go test` no longer caches their results |
 
 ## The schedule (5f180812)
 
 `make` runs the graph. Steps without real timeouts have the scheduling policy `SCHED_IDLE`. Reserved cores, the other option, would idle while the real-time tests sleep.
 On fewer than 16 cores the steps run one by one, because an idle step could starve until a seed's timeout.
+
+The first whole run (75722707) shared its 32 cores with other builds and tests, at a load average of 100 to 340, and took 28 minutes. That is no measure of an idle machine. Its 433 CPU minutes would take 32 cores at least 13.5.
+
+| Steps | CPU minutes |
+|---|--:|
+| Builds | 24 |
+| Linters | 9 |
+| `go test ./...` | 88 |
+| Seeds | 67 |
+| Mutations | 35 |
+| Scenarios | 33 |
+| The race detector, for the packages with `virtualtime.Main` | 56 |
+| Rollback, newest HAProxy, servers with the race detector, transfer | 7 |
+| The race detector, for the other packages | 115 |
+
+The long tail was `test/healing` with the race detector, which waited for `go test ./...` and then ran 8 tests at a time. Its virtual-time tests now start with the other idle steps, 16 at a time.
+The run also hung in `TestSimulation`: a goroutine waited for a mutex whose holder slept, which stops virtual time (`TestConcurrentRaisesWaitForSpace`).
 
 ## Scenarios
 
