@@ -61,6 +61,86 @@ Each disk made 77 read seeks a second. With a cached index, the small reads of t
 
 So each disk must get less to do: the index has to fit in memory, and catching up must not cost a lookup for each key. Scrapes, which stop a cluster with a small index, made no visible difference here.
 
+## Where the time goes: commit 95bcb5ed
+
+This is after the compression and packing of the index, digests, the bulk copy, and the bounded status. One run on the same machines, with a new seed; the main job has three windows of 30 s.
+No answer was wrong, and no request failed. Each fault window omits the 22 to 35 attempts that went to the paused server.
+
+| Job | 8726206 | Measured | Limit | Target | |
+|---|--:|--:|--:|--:|---|
+| Healthy: worst p99 | 12 s | 104 ms; 152 just after the warm-up | 39 ms | | |
+| **The main job: worst p99, at the rebuild's MB/s** | 15 s at 0 | **147 at 40; 133 at 52; 118 at 49** | 65 at 60 | 100 at 60 | **Missed** |
+| The same without scrapes and console | 15 s at 0 | 131 at 44; 133 at 49; 162 at 45 | | | |
+| With them, over without: medians | | 1.0 | 1 | 1.1 | Met, with one disk a server |
+| The fault while the disk copies records | 15 s | 244 ms; 209 without monitoring | | | |
+| From a replacement until the disk votes, extrapolated from 90 s | 299 h | **4.6 h, at 3,000 records/s; 12 h in the fault** | 64 minutes | 2 h | **Missed** |
+| Comparing two equal indexes | No progress | 246 s | 1 minute | 5 minutes | Met |
+| Restart of all servers | 52 s | 41 s | 28 s for 5.8 GB | 60 s | Met |
+| The same after 60 s of tiny PUTs at 18,900/s | Over 240 s | 47 s | 28 s | 60 s | Met |
+| Index of a disk | 16.2 GB | 5.8 GB | | 6 GB | Met |
+
+| Phase, seconds | Half of the machines | 90% | Last |
+|---|--:|--:|--:|
+| Seeding | 137 | 192 | 201 |
+| Restart: ready | 41 | 43 | 43 |
+| Restart after the PUTs: ready | 47 | 47 | 47 |
+
+The next two tables show the main job's second window, which is the median one.
+
+| Requests, ms: median; p99 | GET | HEAD | Range | PUT of a new key | GET of a manifest | GET and `If-Match` PUT |
+|---|--:|--:|--:|--:|--:|--:|
+| Healthy | 14; 77 | 9; 40 | 36; 104 | 45; 81 | 9; 41 | 47; 104 |
+| The main job | 13; 108 | 9; 38 | 47; 114 | 79; 113 | 9; 40 | 77; 133 |
+
+| Mean disk, % of the time | Small reads | Commits | Extents | Index: lookups; sequential | Log: sequential reads; large writes | Idle |
+|---|--:|--:|--:|--:|--:|--:|
+| Healthy | 22 | 55 | 0 | 3; 4 | 0; 4 | 13 |
+| The main job | 35 | 22 | 29 | 2; 0 | 4; 1 | 7 |
+| Its rebuilt disk | 19 | 32 | 31 | 1; 0 | 0; 7 | 8 |
+| The comparison | 30 | 41 | 4 | 6; 1 | 5; 2 | 10 |
+| The record copy | 31 | 35 | 0 | 12; 1 | 11; 0 | 11 |
+| Restart | 1 | 1 | 0 | 13; 74 | 0; 0 | 11 |
+| **Slowest 1% of the main job's GETs, ms of 124** | 55 | 26 | 25 | 4; 0 | 3; 1 | 10 |
+| **Of its writes, ms of 130** | 43 | 28 | 40 | 3; 0 | 5; 1 | 9 |
+
+The median machine computed on 1.3 of its 8 cores (90%: 1.8), of which the server had 0.6, and it sent 44 MB/s (90%: 50). **The machines are still on disk, but now for the work that a small index needs too:**
+29 small reads, 20 commits and about 80 MB of extents a second.
+
+**Why the last ones were last.**
+
+- A slow request waits for four or five small reads, two commits and one or two reads of the rebuild. No single cause dominates.
+- The machines add a tail of their own. A cached GET, which needs no disk, had a p99 of 40 ms, against 14 ms when 16 servers shared one such machine. In the window with 118 ms, other tenants took at most
+  1.2 cores of any machine, and that p99 was 26 ms. In the other five they took up to 2.7 to 4.4 cores. The two disks that idled for 20% of the second window were on its two most starved machines.
+- One of the two last machines in the restart was also the most starved.
+
+**What stands in the way.**
+
+- *The main job* is twice its limit. With 100,000 keys on one idle host, 8726206 had 98 ms at 60 MB/s and a similar division of the disks' time, so half of the distance is not due to the size.
+  How much of the other 35 ms is due to these machines is not measured at the full count.
+- *The record copy* gets 7% of a source's scheduled time, and runs near the pacer's floor of 3,300 records a second. Two hours need 7,000. Meanwhile positions 3 to 6 make 39 small reads a second
+  and the others 22, probably because those four serve all GETs of the replaced disk's keys.
+- *The index fits, but does not stay.* The server's resident memory grew from 1.9 to 3.3 GB as its caches filled, and pages of the log compete for the rest. One pass of the preloader
+  had to read 0.1 to 0.9 GB again, and 1.7 GB after the comparison. In the record copy, index lookups took 12% of the mean disk, and 50% on the server that had been paused. A run of hours may be worse than these minutes.
+
+## What each change gained
+
+One run of each commit, on the same machines. The main job has one window with monitoring and one without, except in the last row. Other changes landed between the rows, and the other tenants vary.
+
+| Commit | Adds | Index, GB | Restart, s | Healthy, ms | Main job, ms at MB/s | Index lookups, % of a disk | Records copied a second |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 8726206 | | 16.2 | 52 | 11,534 | 15,335 at 0 | 43 to 46 | 11 |
+| 8a30c46b | Compression; reads that avoid index seeks; bounded status | 7.5 | 63 | 115 | 238 at 19; 203 at 28 | 7 to 10 | 750, and 0.1 to 0.7% of the requests failed |
+| fe92b3fb | Packed rows | 6.5 | 46 | 114 | 135 at 43; 184 at 30 | 1 to 3 | |
+| Just before 75722707 | Hard-disk servers keep their keys; digests, the bulk copy and fewer archived changes | 5.8 | 40 | | 164 at 59; 122 at 50 | 1 to 2 | 3,560 |
+| 95bcb5ed | Larger pages of digests | 5.8 | 41 | 104 | 118 to 162 at 40 to 52 | 2 to 4 | 3,000 |
+
+The 164 ms are the third slowest of about 270 DELETEs; the other operations of that window had at most 116.
+
+**Servers that gave up their keys.** I had not expected this one. At 8a30c46b, servers declared themselves overloaded 24 times in 8 minutes, for 30 s each, because another tenant had raised their round trip
+from 2.3 to about 8 ms. Another holder has neither their cache nor their bodies, so each GET of their keys took four seeks. The other disks made 45 small reads a second in the fault, and those of the
+overloaded servers 13 to 20. That rule was [designed](overloaded-holders.md) for flash, where moving a key costs little. Since f47079f8, a server with hard disks also waits until the delay exceeds those seeks.
+It then happened twice in the first 7 minutes of the last run and 10 times in all 17, and the disks made 29 small reads a second. No run isolates this change.
+
 ## The data set
 
 | Option | Cost | Result |
@@ -80,3 +160,5 @@ So each disk must get less to do: the index has to fit in memory, and catching u
 **What failed.** To measure the extents' phase without waiting hours for the records, the seeder removes one disk's extent rows, and puts 1/32 of its large objects into the change log. The healer inspects those,
 and then follows a peer's physical order. I expected the inspection to take seconds. On saturated disks it took 4 minutes for 640 of 2,233 objects, so the first run's main job has no rebuild traffic.
 The inspection now runs without the emulator's delays.
+
+Memory does not scale down either. With a twentieth of it, the buffers of a rebuild displaced the index, and the kernel killed 9 of 16 servers. A smaller scale therefore gets up to 0.5 GB more for each server.
