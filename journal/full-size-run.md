@@ -122,6 +122,9 @@ The median machine computed on 1.3 of its 8 cores (90%: 1.8), of which the serve
 - *The index fits, but does not stay.* The server's resident memory grew from 1.9 to 3.3 GB as its caches filled, and pages of the log compete for the rest. One pass of the preloader
   had to read 0.1 to 0.9 GB again, and 1.7 GB after the comparison. In the record copy, index lookups took 12% of the mean disk, and 50% on the server that had been paused. A run of hours may be worse than these minutes.
 
+**A tenth on one host** (95bcb5ed, 32 vCPUs that other tenants also used, one run) had 92 ms healthy, and 141 ms at 41 MB/s in the main job; 76 ms, and 158 at 52, without monitoring. It takes 5 minutes.
+Its servers grew to 1.2 GB in the fault, so index lookups took 6 to 9% of a disk. It is therefore somewhat harsher than the full count.
+
 ## What each change gained
 
 One run of each commit, on the same machines. The main job has one window with monitoring and one without, except in the last row. Other changes landed between the rows, and the other tenants vary.
