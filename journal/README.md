@@ -133,6 +133,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Faults that the generators lacked](fault-generators.md)
 - [Sharing what one server knows about a fault](fault-reports.md)
 - [Independent promise check](promise-check.md)
+- [A model-run check of the catch-up, the upgrade and the caches](check-of-catch-up-and-caches.md)
 - [Checking late, refused and unanswered writes](late-write-checks.md)
 - [Can the simulation fail?](simulation-mutations.md)
 - [Simulating the production code](simulation.md)
