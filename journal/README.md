@@ -46,6 +46,8 @@ The first line of an entry says whether its decision is current, superseded or r
 
 ## Extents
 
+- [Popular objects from memory](extent-read-cache.md)
+- [A contended key above the inline limit](contended-uploads.md)
 - [Containers instead of a file per shard](extent-containers.md)
 - [A disk that fails during an upload or a read](extent-failover.md)
 - [Extent layout: unit size, shard count and throughput](extent-layout.md)
