@@ -45,11 +45,12 @@ type Options struct {
 
 // attachment is an open disk. It runs one replica after another, one per incarnation.
 type attachment struct {
-	store   *disk.Store
-	queue   *repairqueue.Queue
-	replica atomic.Pointer[replica] // nil while none runs
-	cancel  context.CancelFunc
-	stopped chan struct{}
+	votingWakeup worker.Wakeup
+	store        *disk.Store
+	queue        *repairqueue.Queue
+	replica      atomic.Pointer[replica] // nil while none runs
+	cancel       context.CancelFunc
+	stopped      chan struct{}
 }
 
 // Registry runs the replicas of one server's disks.
@@ -98,7 +99,7 @@ func (g *Registry) Attach(store *disk.Store) {
 	if err != nil {
 		g.options.Logger.Warn("the disk will be scanned for pending repairs", "set", set.Index, "cause", err)
 	}
-	a := &attachment{store: store, queue: queue, cancel: cancel, stopped: make(chan struct{})}
+	a := &attachment{store: store, queue: queue, votingWakeup: worker.NewWakeup(), cancel: cancel, stopped: make(chan struct{})}
 	g.attachments.At(set.Index).Store(a)
 	go func() {
 		defer close(a.stopped)
@@ -112,7 +113,7 @@ func (g *Registry) Attach(store *disk.Store) {
 }
 
 func (g *Registry) runIncarnation(ctx context.Context, set *quorum.Set, a *attachment) error {
-	r, err := g.openReplica(set, a.store, a.queue)
+	r, err := g.openReplica(set, a)
 	if err != nil {
 		return err
 	}
@@ -151,6 +152,14 @@ func (g *Registry) Store(set int) *disk.Store {
 		return a.store
 	}
 	return nil
+}
+
+// GetVotingWakeup returns a Wakeup for one receiver, which is sent whenever the attached disk of set starts to vote.
+func (g *Registry) GetVotingWakeup(set int) worker.Wakeup {
+	if attached := g.attachments.At(set).Load(); attached != nil {
+		return attached.votingWakeup
+	}
+	return worker.NewWakeup()
 }
 
 // RepairQueue returns the queue of the local disk of set, or nil if none is attached.

@@ -6,7 +6,6 @@ import (
 	"skerry/internal/kv/purge"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/kv/voter"
-	"skerry/internal/storage/disk"
 )
 
 // replica holds the parts of one incarnation of a disk.
@@ -19,11 +18,12 @@ type replica struct {
 	queue    *repairqueue.Queue // outlives the incarnation
 }
 
-func (g *Registry) openReplica(set *quorum.Set, store *disk.Store, queue *repairqueue.Queue) (*replica, error) {
+func (g *Registry) openReplica(set *quorum.Set, a *attachment) (*replica, error) {
+	store, queue := a.store, a.queue
 	missed := catchup.NewMissedWrites(set, store, g.options.CatchUpLimits)
 	v, err := voter.Open(voter.Options{
 		Set: set, Store: store, Queue: queue, Writes: missed,
-		Layout: g.sets.Layout, Locks: g.options.Locks, Codec: g.codec, Workers: &g.workers,
+		Layout: g.sets.Layout, Locks: g.options.Locks, Codec: g.codec, Workers: &g.workers, VotingWakeup: a.votingWakeup,
 		GetStoredEpoch: g.options.GetStoredEpoch, WaitForStoredEpoch: g.options.WaitForStoredEpoch,
 	})
 	if err != nil {

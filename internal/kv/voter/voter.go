@@ -48,6 +48,8 @@ type Options struct {
 	Locks   *lock.Manager
 	Codec   *erasure.Codec
 	Workers *worker.Pool
+	// VotingWakeup, if set, is sent when the disk starts to vote.
+	VotingWakeup worker.Wakeup
 	// GetStoredEpoch returns the epoch of the newest layout that is durable on this server.
 	GetStoredEpoch func() uint64
 	// WaitForStoredEpoch returns once GetStoredEpoch has reached epoch, or after timeout.
@@ -120,6 +122,7 @@ func (v *Voter) SetBlank(isBlank bool) { v.isBlank.Store(isBlank) }
 func (v *Voter) StartVoting() {
 	v.isBlank.Store(false)
 	v.isVoting.Store(true)
+	v.options.VotingWakeup.Send()
 }
 
 // GetSourceState returns what a peer that copies from this disk must know about it.

@@ -84,7 +84,7 @@ func NewRebuilder(r *Repairer, observeChanges func([]revisioned.Change)) *Rebuil
 		first = traversal{cursor: start}
 	}
 	return &Rebuilder{
-		Repairer: r, observeChanges: observeChanges, Wakeup: worker.NewWakeup(), PhysicalWakeup: worker.NewWakeup(),
+		Repairer: r, observeChanges: observeChanges, Wakeup: r.Replicas.GetVotingWakeup(r.Set.Index), PhysicalWakeup: worker.NewWakeup(),
 		inspection: first, repair: first, saved: saved, status: Status{IsBehind: true}, catchUpEnd: r.Store.Head().Position,
 	}
 }
