@@ -54,6 +54,7 @@ The first whole run (75722707) shared its 32 cores with other builds and tests, 
 
 The long tail was `test/healing` with the race detector, which waited for `go test ./...` and then ran 8 tests at a time. Its virtual-time tests now start with the other idle steps, 16 at a time.
 The run also hung in `TestSimulation`: a goroutine waited for a mutex whose holder slept, which stops virtual time (`TestConcurrentRaisesWaitForSpace`).
+And it failed `TestRebuildOfExtentsDeliversFloorRate`, as did 9 of 26 repetitions: one more fsync had moved a disk's vote past a poll of its rebuilder. The vote now wakes the rebuilder.
 
 ## Scenarios
 
