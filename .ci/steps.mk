@@ -132,7 +132,7 @@ transfer:
 	go test -timeout 40m ./test/transfer -run Rebuild -measure -files 1 -small 300
 
 # The scenarios mostly sleep.
-regression-scenarios: build-static
+regression-scenarios: build-static build-releases
 	test/scenarios/run.py --binary "$$BUILD_DIRECTORY/skerry-static" --regressions --jobs $(regression_scenario_count)
 
 open-bug-scenarios: build-static build-releases

@@ -42,14 +42,14 @@ A server with an older disk exits after 5 s without evidence. One with only new 
 | Confirm encryption at once | The background check of a new cluster does it, once all members have answered. The command keeps the refusal for an absent disk with flash. |
 | Start counting usage, converting shard files, using flash and new data keys | All follow from the disk's version, and were already resumable. |
 | Authors of lifecycle rules | Finalizing added none either. |
-| Refuse tag changes that were signed before the gateway knew version 4 | Deleted; see below. |
+| Refuse tag changes that were signed before the gateway knew version 4 | Deleted, and then restored; see below. |
 
 ## What it costs
 
 Before version 4, a tag change left no time. `GetRaiseAge` covered that for the 15 minutes in which an earlier signature stays valid, but
 each restart of an upgraded cluster's server looked like finalizing, for ever, and refused tag changes from a clock that is behind.
-That known issue is gone. In exchange, a proxy that holds a tag change across the migration can undo a newer one. The procedure therefore stops the load balancer,
-or waits 15 minutes after finalizing commit 8726206. Storing the time of the migration would not cover the second route.
+Deleting it removed that known issue, but let a proxy that holds a tag change across the migration undo a newer one. A scenario of the review showed that, and only a step of the procedure prevented it.
+A wrong answer is worse than a refusal that a retry overcomes, so the check is back, from the server's start. Storing the time of the migration would not cover a cluster that commit 8726206 has just finalized.
 
 The simulation's upgrades now go from 4 to 5, so it no longer moves or damages extents of version 1. The archives test their reads, rebuilds and moves with real processes.
 

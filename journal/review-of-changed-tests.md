@@ -44,3 +44,5 @@ simulation setting, and compared the two CI scripts. It ran only the two experim
   pre-writing, key rotations, frames without owners, and rollbacks to the three older releases.
 - `TestFinalizingRefusesWhileAnOfflineDiskPreventsTheConfirmation`. A migration cannot refuse in that case, so requests with `AES256` get 503 until the disk
   is replaced, as the upgrade guide says. `TestOfflineDiskDoesNotHideThePlaintextOnItsFlash` still checks that no answer is wrong.
+
+After this review, the check of tag changes across a migration was restored. `delayed-tag-change-crosses-migration` now passes, and CI runs it.

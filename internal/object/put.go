@@ -178,6 +178,7 @@ func (s *Store) SetObjectTags(ctx context.Context, bucket, key string, tags []co
 		return err
 	}
 	rules := s.buckets.NewWriteRules(bucket, key)
+	rules.ChangedAt = s.findUntimedChangeLimit(rules.Key.Set)
 	_, err := s.updateObject(ctx, s.records.BeginWrite(ctx, rules), bucket, key, true, func(codec.Info) bool { return true }, func(info *codec.Info) error {
 		info.Tags = tags
 		return nil

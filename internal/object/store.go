@@ -7,9 +7,11 @@ package object
 
 import (
 	"context"
+	"time"
 
 	"skerry/internal/cluster/topology"
 	extentclient "skerry/internal/extent/client"
+	"skerry/internal/format"
 	"skerry/internal/kv"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/bucket"
@@ -24,6 +26,8 @@ type Options struct {
 	Extents *extentclient.Client
 	Buckets *bucket.Catalog
 	Writer  *reference.Writer
+	// InitialFormatVersion is the format version with which the cluster was created.
+	InitialFormatVersion format.Version
 	// AdmitWrite returns an error if the quota of bucket has no room for size more bytes. They stay reserved until endWrite,
 	// unless confirmWrite fails.
 	AdmitWrite func(ctx context.Context, bucket string, size int64) (confirmWrite func(context.Context) error, endWrite func(), err error)
@@ -37,6 +41,9 @@ type Store struct {
 	buckets    *bucket.Catalog
 	writer     *reference.Writer
 	admitWrite func(ctx context.Context, bucket string, size int64) (confirmWrite func(context.Context) error, endWrite func(), err error)
+
+	initialFormatVersion format.Version
+	createdAt            time.Time
 }
 
 // NewStore returns a Store that is safe for concurrent use.
@@ -44,6 +51,7 @@ func NewStore(options Options) *Store {
 	return &Store{
 		layout: options.Layout, records: options.Records, extents: options.Extents,
 		buckets: options.Buckets, writer: options.Writer, admitWrite: options.AdmitWrite,
+		initialFormatVersion: options.InitialFormatVersion, createdAt: time.Now(),
 	}
 }
 

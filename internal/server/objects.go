@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"skerry/internal/format"
 	"skerry/internal/format/recordname"
 	"skerry/internal/maintenance/quota"
 	"skerry/internal/object"
@@ -16,7 +17,7 @@ import (
 )
 
 // createObjectLayer builds the S3 semantics on n.Records and n.Extents.
-func (n *Node) createObjectLayer(logger *slog.Logger) {
+func (n *Node) createObjectLayer(initialFormatVersion format.Version, logger *slog.Logger) {
 	n.Quotas = quota.NewEnforcer(n.Transport, n.Sets)
 	n.Buckets = bucket.NewCatalog(bucket.Options{
 		Layout: n.Layout, LayoutRecord: n.LayoutRecord, Records: n.Records, Gate: n.Gate, GetVersions: n.Upgrade.GetVersions, Logger: logger,
@@ -25,6 +26,7 @@ func (n *Node) createObjectLayer(logger *slog.Logger) {
 	writer := reference.NewWriter(reference.Options{Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets})
 	n.Objects = object.NewStore(object.Options{
 		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, Writer: writer, AdmitWrite: n.Quotas.AdmitWrite,
+		InitialFormatVersion: initialFormatVersion,
 	})
 	n.Uploads = multipart.NewCoordinator(multipart.Options{
 		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, Writer: writer, Objects: n.Objects, Logger: logger,

@@ -23,6 +23,8 @@ type WriteRules struct {
 	MustBeFresh bool
 	// SentAfter is zero, or the creation time of something that the request names. It needs no client's clock.
 	SentAfter time.Time
+	// ChangedAt is zero, or a time until which the key may have changed without a record of that.
+	ChangedAt time.Time
 	// FindChangeTime, if set, returns the time of the latest change that the write must
 	// not undo and that the start time of current, the key's revision, does not show.
 	FindChangeTime func(ctx context.Context, current record.Value) (time.Time, error)
@@ -198,8 +200,11 @@ func (w *ClientWrite) readPredecessor(ctx context.Context, route route) (*protoc
 	return &protocol.Predecessor{Revision: reply.Value.Revision, Token: reply.Token}, w.checkModTime(modTime)
 }
 
-// includeChangeTime returns the later of modTime and the FindChangeTime of current.
+// includeChangeTime returns the latest of modTime, ChangedAt and the FindChangeTime of current.
 func (w *ClientWrite) includeChangeTime(ctx context.Context, current record.Value, modTime time.Time) (time.Time, error) {
+	if w.ChangedAt.After(modTime) {
+		modTime = w.ChangedAt
+	}
 	if w.FindChangeTime == nil {
 		return modTime, nil
 	}
