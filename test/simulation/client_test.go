@@ -27,6 +27,8 @@ const (
 	// maxAttemptCount and maxRetryDelay are the defaults of the AWS SDKs.
 	maxAttemptCount = 3
 	maxRetryDelay   = 2 * time.Second
+	// promptRetryLimit is the documented time after a refused request within which its retry is recognized.
+	promptRetryLimit = 3 * time.Second
 
 	burstClientCount, burstRequestCount = 4, 4
 	// maxBurstClientCount bounds the checker's search, which is exponential in the concurrency.
@@ -269,15 +271,20 @@ func (op operation) getCondition() object.Condition {
 
 // sendMutation runs and records op. Like an SDK, it signs and sends it again if it is refused as late.
 func (c *client) sendMutation(name string, op operation, request func(context.Context, *process) error) error {
+	sendTime, hasPromptRetry := time.Now(), false
 	err := c.attemptMutation(name, op, request)
 	for attemptCount := 1; errors.Is(err, record.ErrTooLate) && c.bodyDelay == 0; attemptCount++ {
 		if attemptCount == maxAttemptCount {
-			if c.mustSucceed || c.mustBeAdmitted {
+			// A layout that the schedule withholds can delay each refusal until no retry is prompt any more.
+			mayBeAdmitted := hasPromptRetry || c.plan.moves == nil
+			if c.mustSucceed || c.mustBeAdmitted && mayBeAdmitted {
 				c.reportViolation("availability: %s with clockSkew=%v was refused %d times: %v", name, c.clockSkew, attemptCount, err)
 			}
 			break
 		}
 		time.Sleep(c.random.drawDuration(time.Millisecond, maxRetryDelay))
+		hasPromptRetry = hasPromptRetry || time.Since(sendTime) <= promptRetryLimit
+		sendTime = time.Now()
 		err = c.attemptMutation(name, op, request)
 	}
 	return err
