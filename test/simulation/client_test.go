@@ -276,7 +276,7 @@ func (c *client) sendMutation(name string, op operation, request func(context.Co
 	for attemptCount := 1; errors.Is(err, record.ErrTooLate) && c.bodyDelay == 0; attemptCount++ {
 		if attemptCount == maxAttemptCount {
 			// A layout that the schedule withholds can delay each refusal until no retry is prompt any more.
-			mayBeAdmitted := hasPromptRetry || c.plan.moves == nil
+			mayBeAdmitted := hasPromptRetry || c.plan.moves == nil || c.plan.moves.lagProbability == 0
 			if c.mustSucceed || c.mustBeAdmitted && mayBeAdmitted {
 				c.reportViolation("availability: %s with clockSkew=%v was refused %d times: %v", name, c.clockSkew, attemptCount, err)
 			}
