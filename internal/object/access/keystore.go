@@ -115,6 +115,11 @@ func (s *KeyStore) CreateKey(ctx context.Context, request CreateRequest) (*Key, 
 	if err := request.validate(); err != nil {
 		return nil, fmt.Errorf("%w: %v", ErrInvalidKey, err)
 	}
+	if request.Policy != nil && request.Policy.NeedsVersion5() {
+		if err := s.store.keyring.gate.Require(format.Version5, "an action or a condition of this policy"); err != nil {
+			return nil, err
+		}
+	}
 	keys, err := s.store.readTable(ctx)
 	if err != nil {
 		return nil, err
