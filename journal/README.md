@@ -20,6 +20,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [One seek for a cold small GET](small-object-bodies.md)
 - [Tickets as token ranges](write-tickets.md)
 - [The rules of a write as arguments](write-rules.md)
+- [An authorization expires on the holder's clock](expiry-of-authorizations.md)
 - [A model of object versions](model-of-versions.md)
 
 ## Disk storage

@@ -101,6 +101,7 @@ var errorCodes = [...]struct {
 	{s3error.ErrOperationAborted, http.StatusServiceUnavailable, "SlowDown"}, // few clients retry S3's 409
 	{record.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"},
 	{s3error.ErrCompletionUndecidable, http.StatusServiceUnavailable, "ServiceUnavailable"},
+	{sendtime.ErrUnauthorized, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{record.ErrTooLate, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{record.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{extent.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},

@@ -28,6 +28,7 @@ func (r *request) trackArrival(arrival *stall.Arrival) {
 		Client: client, Sender: xxh3.HashStringSeed(r.header.Get("X-Forwarded-For"), xxh3.HashString(client)),
 		IsProxied: r.header.Get("X-Forwarded-For") != "",
 	})
+	r.body.sendTime.Authorizer = r
 	r.ctx = sendtime.WithRequest(r.ctx, r.body.sendTime)
 	r.body.expectedBytes = r.http.ContentLength
 	if r.http.ContentLength == 0 {

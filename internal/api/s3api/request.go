@@ -114,11 +114,6 @@ func (r *request) serve(hostBucket string) error {
 			return err
 		}
 	}
-	if !op.isRead() {
-		if err := r.checkAccessKey(); err != nil {
-			return err
-		}
-	}
 	if err := r.checkArrivalAge(); err != nil {
 		return err
 	}
@@ -156,19 +151,6 @@ func (r *request) removeImpliedCacheControl() {
 	if r.header.Get("Pragma") == "no-cache" && slices.Equal(r.header["Cache-Control"], []string{"no-cache"}) && !r.authorization.IsHeaderSigned("Cache-Control") {
 		r.header.Del("Cache-Control")
 	}
-}
-
-// confirmAccessKey looks up the key of a read again, before its response starts. A machine that was frozen
-// with its clock trusts its cached keys until it hears from a peer, which the read's quorum guarantees.
-func (r *request) confirmAccessKey() error {
-	if !r.hasUnconfirmedKey {
-		return nil
-	}
-	r.hasUnconfirmedKey = false
-	if r.options.Keys.HasExpired(r.authorization.ExpiresAt) {
-		return sigv4.ErrExpired
-	}
-	return r.checkAccessKey()
 }
 
 func (r *request) releaseResources() {

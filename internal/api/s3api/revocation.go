@@ -3,10 +3,10 @@ package s3api
 import (
 	"context"
 	"errors"
-	"io"
 	"sync/atomic"
 	"time"
 
+	"skerry/internal/api/sigv4"
 	"skerry/internal/base/clock"
 	"skerry/internal/object/access"
 )
@@ -14,9 +14,23 @@ import (
 // keyCheckInterval, added to the age of a key table that is in use, stays below access.MaxRevocationDelay.
 const keyCheckInterval = 500 * time.Millisecond
 
-// checkAccessKey fails if the authenticated key has been revoked or has expired.
-func (r *request) checkAccessKey() error {
-	_, err := r.options.Keys.LookupKey(r.ctx, r.accessKey.ID)
+// RenewAuthorization implements sendtime.Authorizer. It precedes each write of the request, and the response to a read.
+// A machine that was frozen with its clock trusts its caches until it hears from a peer, which both of those guarantee.
+func (r *request) RenewAuthorization(ctx context.Context) (validUntil time.Duration, err error) {
+	// The expiry of a signature applies to the start of the request. time.Since omits a freeze, which may have preceded that.
+	if expiry := r.authorization.ExpiresAt; !expiry.IsZero() && r.options.Keys.HasExpired(expiry.Add(time.Since(r.started))) {
+		return 0, sigv4.ErrExpired
+	}
+	return r.options.Keys.RecheckKey(ctx, r.accessKey)
+}
+
+// confirmAccessKey renews the authorization of a read once, before its response starts.
+func (r *request) confirmAccessKey() error {
+	if !r.hasUnconfirmedKey {
+		return nil
+	}
+	r.hasUnconfirmedKey = false
+	_, err := r.RenewAuthorization(r.ctx)
 	return err
 }
 
@@ -41,20 +55,4 @@ func (r *request) watchAccessKey() (stop func()) {
 		timer.Stop()
 		isStopped.Store(true)
 	}
-}
-
-// accessKeyChecker replaces the io.EOF of a streamed body with the error of checkAccessKey, so that nothing is committed.
-type accessKeyChecker struct {
-	source  io.Reader
-	request *request
-}
-
-func (c *accessKeyChecker) Read(p []byte) (int, error) {
-	n, err := c.source.Read(p)
-	if errors.Is(err, io.EOF) {
-		if err := c.request.checkAccessKey(); err != nil {
-			return 0, err
-		}
-	}
-	return n, err
 }

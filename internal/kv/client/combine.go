@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"skerry/internal/kv/record"
+	"skerry/internal/kv/sendtime"
 )
 
 // A gateway has few reads and few overwrites of one key in flight, and combines those that wait.
@@ -52,7 +54,7 @@ func (c *Client) combineOverwrite(ctx context.Context, key record.Key, write rec
 		isSuperseded = false
 		modTime, err := c.sendWrite(ctx, key, write, clientWrite)
 		// A write that is no longer fresh must not replace the newer ones that wait for it.
-		isShareable := ctx.Err() == nil && clientWrite.isFresh()
+		isShareable := ctx.Err() == nil && clientWrite.isFresh() && !errors.Is(err, sendtime.ErrUnauthorized)
 		return writeResult{modTime: modTime, err: err}, isShareable
 	})
 	if err != nil {

@@ -115,11 +115,21 @@ func (w *ClientWrite) isFresh() bool { return w == nil || w.getRemainingFreshnes
 // limitWriteTime sets when request expires, and what it may replace. The holder
 // enforces both, because this server can stall right after this check.
 func (r *route) limitWriteTime(ctx context.Context, request *forward.Request) error {
-	if r.write != nil {
-		return r.write.limitRequest(ctx, r, request)
+	if r.write == nil {
+		request.ExpiresAt = r.client.clock.Now() + ticketLifetime
+		return limitToAuthorization(ctx, sendtime.FindRequest(ctx), request)
 	}
-	request.ExpiresAt = r.client.clock.Now() + ticketLifetime
-	return nil
+	if err := r.write.limitRequest(ctx, r, request); err != nil {
+		return err
+	}
+	return limitToAuthorization(ctx, r.write.request, request)
+}
+
+// limitToAuthorization makes request expire before a revocation that this server has missed must take effect.
+func limitToAuthorization(ctx context.Context, sender *sendtime.Request, request *forward.Request) error {
+	validUntil, err := sender.RenewAuthorization(ctx)
+	request.ExpiresAt = min(request.ExpiresAt, validUntil)
+	return err
 }
 
 func (w *ClientWrite) limitRequest(ctx context.Context, writeRoute *route, request *forward.Request) error {
@@ -187,7 +197,7 @@ func (w *ClientWrite) checkAllowingRetry(ctx context.Context, content string, ch
 // readPredecessor returns the key's current revision, if a write that is not fresh may replace it.
 // route is a copy of the write's, so that both share one retryTimeout.
 func (w *ClientWrite) readPredecessor(ctx context.Context, route route) (*protocol.Predecessor, error) {
-	if w.MustBeFresh || w.request.HasEarlyStall() || w.request.HasLongStall() {
+	if w.MustBeFresh || w.request.HasLongStall() {
 		return nil, record.ErrTooLate
 	}
 	reply, modTime, err := w.Watch.observeKey(ctx, &route)

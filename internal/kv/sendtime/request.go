@@ -22,8 +22,6 @@ const (
 	lagTolerance = 2 * time.Second
 	// maxLag is the largest difference between the clocks at which a signature is accepted.
 	maxLag = 15 * time.Minute
-	// minEarlyStall is the time within which the revocation of an access key takes effect.
-	minEarlyStall = 3 * time.Second
 	// minLongStall leaves a write's ticket time to expire within the 15 s after which an unknown outcome is final.
 	minLongStall = 10 * time.Second
 )
@@ -44,6 +42,9 @@ type Signature struct {
 
 // Request is the evidence for the send time of one client request. It is safe for concurrent use.
 type Request struct {
+	// Authorizer is nil for a sender whose permission cannot end. It must be set before the first write.
+	Authorizer Authorizer
+
 	arrival   *stall.Arrival
 	signature Signature
 	body      bodyDelays
@@ -85,13 +86,6 @@ func (r *Request) HasWaitedTooLong() bool { return r.arrival.Age() >= protocol.F
 func (r *Request) HasUploadWaitedTooLong() bool {
 	sinceLastRead := r.arrival.GetMonitor().Now() - r.body.getSummary().lastReadAt
 	return r.HasWaitedTooLong() && r.ageAtHeader+sinceLastRead >= protocol.FreshnessLimit
-}
-
-// HasEarlyStall reports whether this server may have stalled for long before it authenticated
-// the request. Its copy of the access keys and its wall clock may then have been outdated.
-// The access key is checked again after the last read of a body, which covers each stall before that read except a freeze.
-func (r *Request) HasEarlyStall() bool {
-	return r.arrival.SumEarlyStalls(protocol.FreshnessLimit, r.body.getSummary().lastReadAt) >= minEarlyStall
 }
 
 // HasLongStall reports whether this server has stalled for so long, since the client

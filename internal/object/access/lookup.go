@@ -7,6 +7,7 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/base/stall"
+	"skerry/internal/kv/sendtime"
 )
 
 // MaxRevocationDelay is the longest time that a server accepts a key after its
@@ -47,6 +48,20 @@ func (s *KeyStore) LookupKey(ctx context.Context, id string) (*Key, error) {
 		return nil, fmt.Errorf("%w: it has expired", ErrUnknownKey)
 	}
 	return key, err
+}
+
+// RecheckKey is LookupKey for a key that is in use. Its answer holds until validUntil, a value of stall.Monitor.Now.
+func (s *KeyStore) RecheckKey(ctx context.Context, key *Key) (validUntil time.Duration, err error) {
+	if !s.IsRevocable(key) {
+		_, err := s.LookupKey(ctx, key.ID)
+		return sendtime.NoDeadline, err
+	}
+	for { // It repeats only if a refresh has ended meanwhile.
+		used := s.snapshot.Load()
+		if _, err := s.LookupKey(ctx, key.ID); err != nil || used == s.snapshot.Load() {
+			return used.readAt.GetMonitorTime() + MaxRevocationDelay, err
+		}
+	}
 }
 
 // HasExpired reports whether the cluster's time has reached expiry, which is zero for never.

@@ -65,8 +65,13 @@ var lateWriteMutations = []mutation{
 		replacement: "return nil", test: "api/s3api:TestChangesOfTagsAndBucketsWithASkewedClockSucceedOnTheirRetry",
 	},
 	{
-		name: "stall-before-authentication", directory: "kv/sendtime", function: "HasEarlyStall",
-		replacement: "return false", test: "kv:TestWriteThatMeetsAFreezeAtItsStartIsRefusedWhateverItsKeyHolds",
+		name: "authorization-at-commit", directory: "kv/client", function: "limitToAuthorization",
+		replacement: "return nil", test: "api/s3api:TestUploadThatOutlastsItsKeyDoesNotApply",
+	},
+	{
+		name: "expiry-of-authorization", directory: "kv/client", function: "limitToAuthorization",
+		original: "min(request.ExpiresAt, validUntil)", replacement: "min(request.ExpiresAt, max(validUntil, request.ExpiresAt))",
+		test: "kv:TestHolderEnforcesTheExpiryOfAnAuthorization",
 	},
 	{
 		name: "stall-during-body", directory: "kv/sendtime", function: "HasLongStall",
