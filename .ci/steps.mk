@@ -14,7 +14,7 @@ unchecked_python_files := $(addprefix ./test/clients/testdata/,boto3_operations.
 	$(addprefix ./test/harddisk/,clusters.py disks.py disturbances.py features.py healing.py processes.py scenarios.py seek-model.py soak.py)
 python_files := $(filter-out $(unchecked_python_files),$(shell find . -name '*.py'))
 # The scenarios would otherwise build these one by one, within their timeouts.
-releases := 8726206 071869f
+releases := 8726206 071869f 586ee3e
 $(foreach commit,$(releases),$(eval export BINARY_$(commit) := $(BUILD_DIRECTORY)/$(commit)/skerry))
 # Two steps of the simulation run at a time, and a seed takes up to 4 GiB.
 export JOBS := $(shell echo $$(($(core_count) < 16 ? $(core_count) : $(core_count) / 2)))
@@ -95,7 +95,7 @@ test: build
 # Only the real previous release shows that it can read what this tree writes before an upgrade is finalized.
 rollback: build build-releases
 	export SKERRY_TEST_BINARY=$$BUILD_DIRECTORY/skerry
-	go test ./test/compatibility -run Version4Release -version4-binary "$$BINARY_8726206"
+	go test ./test/compatibility -run 'Version[14]Release' -version4-binary "$$BINARY_8726206" -version1-binary "$$BINARY_586ee3e"
 
 # The step test uses Debian's HAProxy, which is the oldest supported one.
 newest-haproxy: build

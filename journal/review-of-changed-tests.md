@@ -46,3 +46,18 @@ simulation setting, and compared the two CI scripts. It ran only the two experim
   is replaced, as the upgrade guide says. `TestOfflineDiskDoesNotHideThePlaintextOnItsFlash` still checks that no answer is wrong.
 
 After this review, the check of tag changes across a migration was restored. `delayed-tag-change-crosses-migration` now passes, and CI runs it.
+
+## A second review
+
+Another model found further gaps. A third, which wrote none of the product, closed them.
+
+| Gap | Now |
+|---|---|
+| `rollback-disables-access-key` used an action that commit 8726206 knows, so it could not fail. | It uses four actions and two patterns that are new. Two controls require that 8726206 refuses each, and that a finalized cluster accepts each. |
+| `rotation-at-format-2-keeps-data-key` migrated first. Its check was also vacuous: the first start after a migration adds a data key without any rotation. | It rotates with the old binary, beside old servers, before the migration, after it, and after finalizing. It requires the exact number of the data key. |
+| No test named `format.ErrNotFinalized`. | `TestGateRefusesAFeatureUntilItsVersionIsActive`, `TestFeatureOfAnUnfinalizedUpgradeIsAClientError` |
+| Nothing checked that the binary of 586ee3e refuses a newer disk. | `TestVersion1ReleaseRefusesMigratedAndFinalizedDisks`, in the CI step `rollback` |
+| Nothing tore a log of version 1. | `TestInterruptedWritesAtTheEndOfVersion1LogsLoseNothing` tears all eight logs of an archive in different ways. `TestDestroyedEndsOfVersion1LogsAreHealed` destroys acknowledged entries on `m` disks. Both use one crash image, where the old test used over 15. |
+| `FuzzDecodeVersion1Table` had no round trip. | The test has the old encoder, which must reproduce the fixed bytes. |
+| [Slow refusals of a skewed client](bugs/slow-refusal-of-skewed-client.md) had no expected-to-fail test. | `slow-refusals-exhaust-attempts-of-skewed-client` |
+| `write-at-start-of-move-leaves-set-without-tolerance` passed unexpectedly. | The bug is not fixed: the scenario depends on a race. MOVERESULT |
