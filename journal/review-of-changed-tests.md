@@ -60,4 +60,4 @@ Another model found further gaps. A third, which wrote none of the product, clos
 | Nothing tore a log of version 1. | `TestInterruptedWritesAtTheEndOfVersion1LogsLoseNothing` tears all eight logs of an archive in different ways. `TestDestroyedEndsOfVersion1LogsAreHealed` destroys acknowledged entries on `m` disks. Both use one crash image, where the old test used over 15. |
 | `FuzzDecodeVersion1Table` had no round trip. | The test has the old encoder, which must reproduce the fixed bytes. |
 | [Slow refusals of a skewed client](bugs/slow-refusal-of-skewed-client.md) had no expected-to-fail test. | `slow-refusals-exhaust-attempts-of-skewed-client` |
-| `write-at-start-of-move-leaves-set-without-tolerance` passed unexpectedly. | The bug is not fixed: the scenario depends on a race. MOVERESULT |
+| `write-at-start-of-move-leaves-set-without-tolerance` passed unexpectedly. | The bug is not fixed: the scenario depends on a race. In five runs each it occurred once with commit ce57f509, and once with commit 8726206. |

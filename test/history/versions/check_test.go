@@ -18,10 +18,10 @@ import (
 func parseHistory(t *testing.T, text string) (operations []Operation, changes []ModeChange) {
 	for line := range strings.SplitSeq(text, ";") {
 		fields := strings.Fields(line)
-		var call, end time.Duration
+		var call, end int
 		_, err := fmt.Sscan(line, &call, &end)
 		require.NoError(t, err)
-		op := Operation{Kind: Kind(fields[2]), Outcome: Succeeded, Call: call * time.Second, Return: end * time.Second, Finality: Never}
+		op := Operation{Kind: Kind(fields[2]), Outcome: Succeeded, Call: time.Duration(call) * time.Second, Return: time.Duration(end) * time.Second, Finality: Never}
 		op.Deadline = op.Call + 5*time.Second
 		for _, field := range fields[3:] {
 			name, value, _ := strings.Cut(field, "=")
