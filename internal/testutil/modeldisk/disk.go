@@ -15,6 +15,9 @@ import (
 
 // Disk is one drive and its page cache. It is safe for concurrent use.
 type Disk struct {
+	// CachesAllFiles makes the page cache keep more than the index. It is set before the first use.
+	CachesAllFiles bool
+
 	model     drivemodel.Model
 	isInstant atomic.Bool
 

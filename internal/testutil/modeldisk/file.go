@@ -37,7 +37,7 @@ func (d *Disk) getInode(path string) *inode {
 	if d.inodes[path] == nil {
 		d.inodes[path] = &inode{
 			address:     int64(xxh3.HashString(path)%addressCount) * maxFileSize,
-			isCacheable: strings.Contains(path, "/index/"),
+			isCacheable: d.CachesAllFiles || strings.Contains(path, "/index/"),
 			cachedPages: map[int64]bool{},
 		}
 	}
