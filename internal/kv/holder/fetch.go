@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/zeebo/xxh3"
+
 	"skerry/internal/base/fair"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
@@ -64,6 +66,8 @@ func (h *Holder) fetchRevision(ctx context.Context, key record.Key, revision rev
 	plan.Minimum = 1
 	plan.Owner = fair.GetOwner(ctx)
 	plan.ReadsShards = true
+	// While this server's disk is being replaced, its successors alone would otherwise seek for all of its keys.
+	plan.Rotation = int(uint16(xxh3.HashString(key.Name)))
 	defer context.AfterFunc(ctx, func() { f.round.Abort(ctx.Err()) })()
 	err := f.round.Run(set, plan, f).Err
 	defer f.candidates.ReleaseShards()
