@@ -6,6 +6,7 @@ Every earlier figure had 100,000 short keys, a cached index and no monitoring. T
 suggested that the design does not hold, but none had all of them. So the measurement came first: `test/harddisk/full-size`.
 
 The question for separate machines was how the main job runs with 50 million records on each of 16 disks. One host cannot answer it, because the indexes alone take 260 GB.
+The later runs ask whether the index stays cached there, what a change of the scheduler gains beside real machines' delays, and what half of the memory costs.
 
 **Method.** 16 virtual machines with 8 AMD EPYC vCPUs and 32 GiB each run one server on one emulated `datasheet` disk, in a cgroup of 11.5 GB. Another sends `pipeline` at 1,111 requests/s.
 The machines share their hosts with other tenants, and differ in speed by up to a factor of 2. Their network is a tunnel with a round trip of 2 ms. **No physical disk was measured.**
