@@ -105,6 +105,7 @@ func (r *request) setObjectHeaders(result *object.Object) (status int, err error
 	}
 	r.setValidatorHeaders(&result.Info)
 	r.setExpirationHeader(&result.Info)
+	r.correctDateHeader()
 	r.setHeader("Accept-Ranges", "bytes")
 	r.setHeader("Content-Length", strconv.FormatInt(result.Length, 10))
 	if result.PartCount > 0 && r.query.Has("partNumber") {
@@ -123,6 +124,14 @@ func (r *request) setObjectHeaders(result *object.Object) (status int, err error
 	}
 	r.setHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", result.Offset, result.Offset+result.Length-1, result.Size))
 	return http.StatusPartialContent, nil
+}
+
+// correctDateHeader reports the time by which presigned URLs expire, if the local clock differs from it.
+// skerry-copy signs with this header, and a clock that is ahead would prolong its lease.
+func (r *request) correctDateHeader() {
+	if now := r.options.Keys.GetTime(); time.Now().Round(0).Sub(now).Abs() > time.Second {
+		r.setHeader("Date", formatHTTPTime(now))
+	}
 }
 
 func (r *request) setMetadataHeaders(metadata codec.Metadata) error {

@@ -64,6 +64,9 @@ func (s *KeyStore) RecheckKey(ctx context.Context, key *Key) (validUntil time.Du
 	}
 }
 
+// GetTime returns the cluster's time, which one wrong clock does not affect.
+func (s *KeyStore) GetTime() time.Time { return s.getTime() }
+
 // HasExpired reports whether the cluster's time has reached expiry, which is zero for never.
 func (s *KeyStore) HasExpired(expiry time.Time) bool {
 	return !expiry.IsZero() && !s.getTime().Before(expiry)
