@@ -3,15 +3,10 @@ package object
 import (
 	"context"
 	"errors"
-	"fmt"
-	"sync/atomic"
 
-	"skerry/internal/base/growing"
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
-	"skerry/internal/object/internal/recordio"
-	"skerry/internal/object/s3error"
 )
 
 // DeleteObject deletes an object. An absent key is an error only with Condition.IfMatch.
@@ -28,37 +23,6 @@ func (s *Store) DeleteObject(ctx context.Context, bucket, key string, condition 
 		return err
 	}
 	return s.deleteEntry(ctx, write, bucket, entry)
-}
-
-// StepRunner calls step, which writes one key of set, when the load of the cluster allows it.
-type StepRunner func(ctx context.Context, set int, step func(context.Context) error) error
-
-// DeleteObjects deletes entries concurrently, each through runStep, and returns the result of each.
-func (s *Store) DeleteObjects(ctx context.Context, bucket string, entries []DeleteEntry, runStep StepRunner) (results []error, err error) {
-	if len(entries) > codec.MaxPageEntries {
-		return nil, fmt.Errorf("%w: %d keys, maximum %d", s3error.ErrInvalidRequest, len(entries), codec.MaxPageEntries)
-	}
-	ctx = s.records.BeginRequest(ctx) // The entries that wait for their turn are as old as the request.
-	if _, err := s.buckets.GetBucket(ctx, bucket); err != nil {
-		return nil, err
-	}
-	var outages growing.Array[growing.Array[atomic.Pointer[error]]] // by the sets that a key needs, which differ while it moves
-	return recordio.RunConcurrently(len(entries), func(index int) error {
-		write := s.records.BeginWrite(ctx, s.buckets.NewWriteRules(bucket, entries[index].Key))
-		return runStep(ctx, write.Key.Set, func(ctx context.Context) error {
-			// Each further key of an unavailable set would wait for its own timeout.
-			sets := codec.ListKeySets(s.layout.Current(), bucket, entries[index].Key)
-			outage := outages.At(sets[0]).At(sets[len(sets)-1])
-			if cause := outage.Load(); cause != nil {
-				return *cause
-			}
-			err := s.deleteEntry(ctx, write, bucket, entries[index])
-			if errors.Is(err, record.ErrUnavailable) && !errors.Is(err, record.ErrTooLate) {
-				outage.Store(&err)
-			}
-			return err
-		})
-	}), nil
 }
 
 func (s *Store) deleteEntry(ctx context.Context, write *client.ClientWrite, bucket string, entry DeleteEntry) error {

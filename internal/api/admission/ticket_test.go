@@ -73,7 +73,7 @@ func TestBatchStepsAreLimitedPerSet(t *testing.T) {
 		var steps sync.WaitGroup
 		for index := range 1000 {
 			steps.Go(func() {
-				assert.NoError(t, controller.RunBatchStep(t.Context(), index%setCount, func(context.Context) error {
+				assert.NoError(t, controller.RunBatchStep(t.Context(), index%setCount, 1, func(context.Context) error {
 					time.Sleep(time.Minute) // No wait refuses a step.
 					return nil
 				}))

@@ -39,6 +39,12 @@ const (
 	CompareRanges  Method = 28
 )
 
+// Several WriteRecord requests to one disk, and several Forward requests to one holder.
+const (
+	WriteRecordBundle Method = 29
+	ForwardBundle     Method = 44
+)
+
 // ScanRecords, ScanBatch, GrantLock for a read lock, and ValidateRecord, which a disk refuses instead of seeking.
 const (
 	ScanFromMemory      Method = 36

@@ -25,6 +25,9 @@ func (k *keyState) runBatch(batch []*operation) {
 	if isFresh && len(batch) == 1 && k.trySpeculativeWrite(batch[0]) {
 		return
 	}
+	if isFresh && k.leaveBundle(batch) {
+		return
+	}
 	if isFresh {
 		var err error
 		held, err = k.acquireLockFor(batch)

@@ -100,10 +100,10 @@ func (c *commit) sendWrites() {
 			c.localBody = backing[:dataShards*len(c.shards[0])]
 		}
 	}
-	c.round.Start(k.set, quorum.Plan{
+	c.startRound(quorum.Plan{
 		Class: transport.Small, Method: rpc.WriteRecord, Initial: k.set.DiskCount, Minimum: k.set.WriteQuorum(), OnReply: c.handleReply,
 		Fatal: errcode.NewerRevision, FailsOnSilence: !slices.ContainsFunc(c.batch, (*operation).isForced),
-	}, c, c.finish)
+	})
 	c.request, c.shards, c.localBody = nil, nil, nil
 }
 

@@ -66,12 +66,14 @@ func New(t *transport.Transport, locks *lock.Manager, replicas *replica.Registry
 		loads:    combine.NewGroup[loadKey, loadResult](1, maxSharedLoadDelay),
 		ended:    endedWrites{oldestPending: map[uint64]uint64{}},
 	}
-	t.Handle(rpc.Forward, h.handleForward)
+	t.Handle(rpc.Forward, func(caller *transport.Request) { h.routeForward(caller, (*keyState).submit) })
+	t.Handle(rpc.ForwardBundle, h.handleForwardBundle)
 	t.Handle(rpc.RevokeLock, h.handleRevoke)
 	return h
 }
 
-func (h *Holder) handleForward(caller *transport.Request) {
+// routeForward passes the request of caller to submit, unless it is refused, relayed or needs no lock.
+func (h *Holder) routeForward(caller *transport.Request, submit func(*keyState, *operation)) {
 	request, err := forward.DecodeRequest(caller.Payload.Bytes, h.sets)
 	if err != nil {
 		caller.Fail(err)
@@ -104,7 +106,7 @@ func (h *Holder) handleForward(caller *transport.Request) {
 	if !found {
 		k = h.keys.GetOrSet(op.Key, newKeyState(h, set, op.Key), keyOverheadBytes)
 	}
-	k.submit(op)
+	submit(k, op)
 }
 
 // handleRevoke needs no timer for a reservation, because disks repeat a revocation.

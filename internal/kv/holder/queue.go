@@ -39,6 +39,7 @@ type keyState struct {
 	acquisition *acquisition
 	queue       []*operation
 	hasWorker   bool
+	bundle      *writeBundle // set while its goroutine is the worker
 	waitCount   uint64
 	recentWaits decay.Counter
 	conflicts   *rate.Limiter // nil until an If-Match fails

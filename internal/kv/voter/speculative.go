@@ -73,7 +73,10 @@ func (b *baseCheck) replyIfComplete() {
 func (v *Voter) startBaseRead(request *message.WriteRequest, check *baseCheck) {
 	key, revision := request.Key, request.Record.Revision
 	base := protocol.CachedRevision{Revision: request.Base, PurgeEpoch: request.PurgeEpoch}
-	v.options.Workers.Go(func() { check.endRead(v.confirmBase(key, revision, base)) })
+	read := func() { check.endRead(v.confirmBase(key, revision, base)) }
+	if !check.call.Request.ShareTask(read) {
+		v.options.Workers.Go(read)
+	}
 }
 
 // confirmBase applies protocol.ConfirmsBase to a write that the disk has accepted.
