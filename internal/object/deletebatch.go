@@ -23,13 +23,14 @@ type StepRunner func(ctx context.Context, set, keyCount int, step func(context.C
 
 // batchDeletion is one call of DeleteObjects. Its slices have an element for each entry.
 type batchDeletion struct {
-	store   *Store
-	bucket  string
-	runStep StepRunner
-	entries []DeleteEntry
-	writes  []*client.ClientWrite
-	results []error
-	outages growing.Array[growing.Array[atomic.Pointer[error]]] // by the sets that a key needs, which differ while it moves
+	store    *Store
+	bucket   string
+	runStep  StepRunner
+	entries  []DeleteEntry
+	writes   []*client.ClientWrite
+	results  []error
+	removals *removalGroups
+	outages  growing.Array[growing.Array[atomic.Pointer[error]]] // by the sets that a key needs, which differ while it moves
 }
 
 // DeleteObjects deletes entries concurrently, in steps of runStep, and returns the result of each.
@@ -41,23 +42,30 @@ func (s *Store) DeleteObjects(ctx context.Context, bucket string, entries []Dele
 	if _, err := s.buckets.GetBucket(ctx, bucket); err != nil {
 		return nil, err
 	}
-	d := &batchDeletion{store: s, bucket: bucket, runStep: runStep, entries: entries, results: make([]error, len(entries))}
+	d := &batchDeletion{store: s, bucket: bucket, runStep: runStep, entries: entries, results: make([]error, len(entries)), removals: groupRemovals(bucket, entries)}
 	indexesBySet := map[int][]int{}
 	for index, entry := range entries {
 		write := s.records.BeginWrite(ctx, s.buckets.NewWriteRules(bucket, entry.Key))
 		d.writes = append(d.writes, write)
-		indexesBySet[write.Key.Set] = append(indexesBySet[write.Key.Set], index)
+		if !d.removals.isFollower(index) {
+			indexesBySet[write.Key.Set] = append(indexesBySet[write.Key.Set], index)
+		}
 	}
 	worker.RunConcurrently(slices.Sorted(maps.Keys(indexesBySet)), recordio.MaxConcurrency, func(_, set int) {
 		worker.RunConcurrently(d.deleteBundle(ctx, set, indexesBySet[set]), recordio.MaxConcurrency, func(_, index int) {
 			d.results[index] = runStep(ctx, set, 1, func(ctx context.Context) error { return d.deleteSingleEntry(ctx, index) })
 		})
 	})
+	d.removals.shareResults(d.results)
 	return d.results, nil
 }
 
 // deleteBundle makes one attempt for the plain deletions among indexes, which are in set. It returns the indexes that have no result yet.
 func (d *batchDeletion) deleteBundle(ctx context.Context, set int, indexes []int) (remaining []int) {
+	versioning := d.store.buckets.PeekVersioning(d.bucket)
+	if versioning.Mode != protocol.VersioningOff {
+		return indexes // A delete marker needs its key's lock.
+	}
 	var bundled []int
 	var writes []*client.ClientWrite
 	for _, index := range indexes {
@@ -69,7 +77,7 @@ func (d *batchDeletion) deleteBundle(ctx context.Context, set int, indexes []int
 	}
 	var results []client.BundleResult
 	if len(bundled) == 0 || d.runStep(ctx, set, len(bundled), func(ctx context.Context) error {
-		results = d.store.records.WriteBundle(ctx, writes, record.Write{Delete: true})
+		results = d.store.records.WriteBundle(ctx, writes, record.Write{Delete: true, Versioning: versioning})
 		return nil
 	}) != nil {
 		return indexes
@@ -87,12 +95,16 @@ func (d *batchDeletion) deleteBundle(ctx context.Context, set int, indexes []int
 	return remaining
 }
 
-func (d *batchDeletion) deleteSingleEntry(ctx context.Context, index int) error {
+func (d *batchDeletion) deleteSingleEntry(ctx context.Context, index int) (err error) {
 	// Each further key of an unavailable set would wait for its own timeout.
 	if cause := d.findOutage(index).Load(); cause != nil {
 		return *cause
 	}
-	err := d.store.deleteEntry(ctx, d.writes[index], d.bucket, d.entries[index])
+	if entry := &d.entries[index]; entry.VersionID == "" {
+		err = d.store.deleteEntry(ctx, d.writes[index], d.bucket, entry)
+	} else {
+		err = d.store.removeEntries(ctx, d.writes[index], d.bucket, d.removals.listMembers(index))
+	}
 	d.recordOutage(index, err)
 	return err
 }

@@ -64,7 +64,7 @@ func (s *Store) BeginLifecyclePass(ctx context.Context, set int, bucket string) 
 		return nil, fmt.Errorf("stored rules of bucket %q: %w", bucket, err)
 	}
 	addScan := func(namePrefix string) {
-		pass.scans = append(pass.scans, record.ScanRequest{Sets: []int{set}, Prefix: namePrefix, Limit: codec.MaxPageEntries})
+		pass.scans = append(pass.scans, record.ScanRequest{Sets: []int{set}, Prefix: namePrefix, Limit: codec.MaxPageEntries, OmitsDeleteMarkers: true})
 	}
 	for _, prefix := range pass.rules.ListUploadPrefixes() {
 		addScan(recordname.FormatEscapedPrefix(recordname.KindUpload, bucket, prefix))
@@ -203,8 +203,13 @@ func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []expiredEntry)
 		// The version, unlike the ETag, also changes with the tags and with an overwrite by equal content.
 		// ExpireUploads deletes the parts of a deleted upload.
 		write := record.Write{Delete: true, Condition: record.Condition{IfRevision: entries[index].Value.Revision}}
-		_, err := clientWrites[index].Write(ctx, entries[index].Key, write)
 		name, _ := recordname.Parse(entries[index].Key.Name)
+		var err error
+		if name.Kind == recordname.KindObject {
+			_, err = p.store.writeDeletion(ctx, clientWrites[index], name.Bucket, name.Key, write)
+		} else {
+			_, err = clientWrites[index].Write(ctx, entries[index].Key, write)
+		}
 		deletions[index] = LifecycleDeletion{Name: name, RuleID: entries[index].ruleID, IsUncertain: err != nil}
 		if p.ObserveDeletion != nil && !recordio.IsConditionFailure(err) {
 			p.ObserveDeletion(deletions[index])

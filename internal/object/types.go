@@ -28,6 +28,8 @@ type Body struct {
 
 	// knownMD5, if set, comes from the source of a copy and need not be computed.
 	knownMD5 []byte
+	// SourceVersionID is the codec.Info.VersionID of the source of a copy.
+	SourceVersionID string
 }
 
 // Condition guards a write. Each field is empty, "*", or one ETag with or without quotes.
@@ -58,6 +60,7 @@ type PutRequest struct {
 // GetRequest is the input of Store.GetObject and Store.HeadObject.
 type GetRequest struct {
 	Bucket, Key string
+	VersionID   string // "" for the current version
 	Range       *Range // nil for the whole object
 	PartNumber  int    // 0 for the whole object; excludes Range
 	Condition   ReadCondition
@@ -65,13 +68,27 @@ type GetRequest struct {
 
 // DeleteEntry is one key of a bulk delete.
 type DeleteEntry struct {
-	Key       string
+	Key string
+	// VersionID, unless it is empty, names a version to remove for good.
+	VersionID string
 	Condition Condition
+	// Deleted is set by Store.DeleteObjects.
+	Deleted Deletion
 }
+
+// Deletion is the version that a deletion has removed, or the delete marker that it has added. It is zero without versioning.
+type Deletion struct {
+	VersionID      string
+	IsDeleteMarker bool
+}
+
+// RequireRevision returns the condition that the key still has the VersionSummary.Revision of its latest version.
+func RequireRevision(revision revisioned.Revision) Condition { return Condition{ifRevision: revision} }
 
 // CopySource names the object that a copy reads.
 type CopySource struct {
 	Bucket, Key string
+	VersionID   string // "" for the current version
 	Condition   ReadCondition
 }
 

@@ -37,6 +37,7 @@ const (
 	ExportRecord   Method = 26
 	ScanBatch      Method = 27
 	CompareRanges  Method = 28
+	ImportRow      Method = 35
 )
 
 // Several WriteRecord requests to one disk, and several Forward requests to one holder.

@@ -194,6 +194,9 @@ func (f *Follower) pollPeers(ctx context.Context) (hasMore bool, err error) {
 	var tokenCeiling uint64
 	for position := range (found.present & replies.Accepted).Positions() {
 		polled[position], err = decodePollReply(replies.Bodies[position])
+		if err == nil {
+			err = f.voter.AdoptVersioningStates(polled[position].versioningStates)
+		}
 		if err != nil {
 			return false, fmt.Errorf("poll reply of position=%d: %w", position, err)
 		}

@@ -57,6 +57,9 @@ func (s *Source) handlePoll(c voter.Call, body []byte) error {
 		reply, err := s.missed.readChangePage(c.Request.Context(), c.Sender, request)
 		reply.tokenCeiling = tokenCeiling
 		reply.report = s.buildReport()
+		if request.Mode == catchuppb.PollRequest_NO_CHANGES {
+			reply.versioningStates = s.voter.EncodeVersioningStates()
+		}
 		return reply.append(state), err
 	})
 	return nil

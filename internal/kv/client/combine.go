@@ -19,8 +19,9 @@ const (
 )
 
 type readKey struct {
-	key      record.Key
-	withData bool
+	key                record.Key
+	versionID          record.VersionID
+	withData, withHead bool
 }
 
 type readResult struct {
@@ -33,9 +34,9 @@ type writeResult struct {
 	err     error
 }
 
-func (c *Client) combineRead(ctx context.Context, key record.Key, withData bool) (record.Value, error) {
-	result, err := c.reads.Do(ctx, readKey{key: key, withData: withData}, func() (readResult, bool) {
-		value, err := c.sendRead(ctx, key, withData)
+func (c *Client) combineRead(ctx context.Context, read readKey) (record.Value, error) {
+	result, err := c.reads.Do(ctx, read, func() (readResult, bool) {
+		value, err := c.sendRead(ctx, read)
 		isShareable := ctx.Err() == nil
 		return readResult{value: value, err: err}, isShareable
 	})

@@ -42,7 +42,8 @@ type commit struct {
 	// These fields are valid only while the requests are being sent.
 	request   []byte
 	shards    [][]byte
-	localBody []byte // all data shards, if this server's disk stores them instead of its own
+	trailer   *message.TrailerEncoder // nil if the disks assume the right one
+	localBody []byte                  // all data shards, if this server's disk stores them instead of its own
 
 	markTimer atomic.Pointer[time.Timer] // set once the revision is current
 	isMarked  atomic.Bool
@@ -67,6 +68,10 @@ func (k *keyState) startCommit(held *heldLock, next *record.State, batch []*oper
 	if next.ModTime.IsZero() {
 		next.ModTime = k.set.Now()
 	}
+	var rows []record.Row
+	if next.Head != nil {
+		rows = next.TakeRows(k.key.Name, k.findBase(held))
+	}
 	held.latest = next
 	held.needsRewrite = false
 	held.contacted = k.set.AllPositions()
@@ -76,10 +81,10 @@ func (k *keyState) startCommit(held *heldLock, next *record.State, batch []*oper
 	k.mutex.Lock()
 	k.commits = append(k.commits, c)
 	k.mutex.Unlock()
-	c.sendWrites()
+	c.sendWrites(rows)
 }
 
-func (c *commit) sendWrites() {
+func (c *commit) sendWrites(rows []record.Row) {
 	k := c.key
 	dataShards := k.set.InlineDataShards()
 	request := message.WriteRequest{
@@ -92,9 +97,11 @@ func (c *commit) sendWrites() {
 	}
 	c.request = request.Append(buffer.Get(forward.HeadBufferSize)[:0])
 	defer buffer.Put(c.request)
-	if len(c.state.Data) > 0 {
+	c.trailer = c.newTrailer(rows, request.Scope != "")
+	defer c.trailer.Release()
+	if data := c.state.JoinData(); len(data) > 0 {
 		var backing []byte
-		c.shards, backing = k.holder.codec.Encode(c.state.Data, dataShards)
+		c.shards, backing = k.holder.codec.Encode(data, dataShards)
 		defer buffer.Put(backing)
 		if k.holder.replicas.KeepsBody(k.key) {
 			c.localBody = backing[:dataShards*len(c.shards[0])]
@@ -104,7 +111,7 @@ func (c *commit) sendWrites() {
 		Class: transport.Small, Method: rpc.WriteRecord, Initial: k.set.DiskCount, Minimum: k.set.WriteQuorum(), OnReply: c.handleReply,
 		Fatal: errcode.NewerRevision, FailsOnSilence: !slices.ContainsFunc(c.batch, (*operation).isForced),
 	})
-	c.request, c.shards, c.localBody = nil, nil, nil
+	c.request, c.shards, c.localBody, c.trailer = nil, nil, nil, nil
 }
 
 func (c *commit) AppendRequest(b []byte, position, _ int) (head, tail []byte) {
@@ -114,7 +121,11 @@ func (c *commit) AppendRequest(b []byte, position, _ int) (head, tail []byte) {
 	} else if c.shards != nil {
 		tail = c.shards[position]
 	}
-	return message.AppendPayloadHead(append(b, c.request...), isBody, len(tail)), tail
+	head = message.AppendPayloadHead(append(b, c.request...), isBody, len(tail))
+	if c.trailer != nil {
+		return c.trailer.Append(append(head, tail...), position), nil
+	}
+	return head, tail
 }
 
 func (c *commit) ReadReply(int, *wire.Decoder) {}
@@ -145,6 +156,7 @@ func (c *commit) succeed() {
 		ended.resubmitDeferred()
 	}
 	k.chargeCache(c.state)
+	k.scheduleFlush(c.state)
 	if unmarked != nil {
 		unmarked.sendMark() // bounds the revisions that a disk keeps of a busy key
 	}
@@ -201,6 +213,8 @@ func (c *commit) fail(cause error) {
 		switch {
 		case isCause && isApplied && quorum.CountCauses(cause, errcode.DiskFull) > k.set.ParityCount:
 			reply.Err = record.ErrFull // The outcome is unknown, so the client does not get this error.
+		case op.dependsOnVersioning() && quorum.CountCauses(cause, errcode.VersioningOutdated) > 0:
+			reply.Err = record.ErrVersioningOutdated
 		case isCause && quorum.CountCauses(cause, errcode.ScopeClosed) > 0:
 			reply.Err = record.ErrScopeClosed // The caller reads the bucket, and opens the scope again if it exists.
 		}

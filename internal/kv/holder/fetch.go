@@ -22,13 +22,16 @@ import (
 // decodeCandidate returns the state of revision, with its Data if enough shards are present.
 func (h *Holder) decodeCandidate(set *quorum.Set, revision *message.Candidate) (*record.State, error) {
 	state, err := record.DecodeState(revision.Record)
-	if err != nil || state.DataSize == 0 || !revision.HasData() {
+	if err != nil || state.GetStoredSize() == 0 || !revision.HasData() {
 		return state, err
 	}
 	if revision.Shards == nil {
 		return nil, fmt.Errorf("revision=%v has dataSize=%d but no shards", revision.Revision, state.DataSize)
 	}
-	state.Data, err = h.codec.Decode(revision.Shards[:set.DiskCount], int(revision.DataShards), state.DataSize)
+	stored, err := h.codec.Decode(revision.Shards[:set.DiskCount], int(revision.DataShards), state.GetStoredSize())
+	if err == nil {
+		state.SetStoredData(stored)
+	}
 	return state, err
 }
 

@@ -42,6 +42,7 @@ type keyState struct {
 	bundle      *writeBundle // set while its goroutine is the worker
 	waitCount   uint64
 	recentWaits decay.Counter
+	flushTimer  *time.Timer   // nil until a committed head has entries
 	conflicts   *rate.Limiter // nil until an If-Match fails
 
 	commits     []*commit // in flight under lock, oldest first
@@ -102,6 +103,16 @@ func (k *keyState) tryEnqueue(op *operation) bool {
 	k.queue = append(k.queue, op)
 	k.startWorkerLocked()
 	return true
+}
+
+// requeue returns the operations that a batch has had no room for to the front of the queue. Its caller is the worker.
+func (k *keyState) requeue(operations []*operation) {
+	if len(operations) == 0 {
+		return
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.queue = slices.Concat(operations, k.queue)
 }
 
 func (k *keyState) isIdleLocked() bool { return !k.hasWorker && len(k.commits) == 0 }

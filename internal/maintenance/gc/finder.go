@@ -73,7 +73,7 @@ func (f *Finder) ObserveChanges(changes []revisioned.Change) {
 	for _, change := range changes {
 		objectName, canOwnExtents := f.FindObjectName(change.Key)
 		if canOwnExtents && len(f.changedNames) < maxChangedNames && f.isCollector(objectName, serving) {
-			f.changedNames[change.Key] = true
+			f.changedNames[recordname.FindHead(change.Key)] = true
 		}
 	}
 }
@@ -245,6 +245,7 @@ func (f *Finder) removeReferenced(ctx context.Context, objectName string, object
 	for _, e := range objectExtentMap.Extents {
 		delete(parents, e.ID)
 	}
+	f.removeReferencedByVersions(ctx, objectName, parents)
 	partNames := slices.DeleteFunc(slices.Collect(maps.Values(parents)), func(parent string) bool { return parent == objectName })
 	for _, extentMap := range f.ReadExtentMaps(ctx, local.RemoveDuplicates(partNames)) {
 		if extentMap.Err != nil {
@@ -254,6 +255,20 @@ func (f *Finder) removeReferenced(ctx context.Context, objectName string, object
 			// A collector that crashed may have left a quarantine, which fails the completion
 			// of an upload. The next collector finds the reference and removes the quarantine.
 			if !f.isQuarantined(e.ID) {
+				delete(parents, e.ID)
+			}
+		}
+	}
+}
+
+// removeReferencedByVersions deletes from parents the extents that the local rows of the object reference.
+func (f *Finder) removeReferencedByVersions(ctx context.Context, objectName string, parents map[disk.ExtentID]string) {
+	for rowNames := range slices.Chunk(f.ListVersionRows(objectName, slices.Collect(maps.Keys(parents))), local.ExtentMapBatchSize) {
+		for _, extentMap := range f.ReadExtentMaps(ctx, rowNames) {
+			if extentMap.Err != nil {
+				clear(parents)
+			}
+			for _, e := range extentMap.Extents {
 				delete(parents, e.ID)
 			}
 		}

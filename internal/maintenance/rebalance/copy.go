@@ -75,8 +75,8 @@ func (p *importPass) fetchBodies(ctx context.Context, chunk []*movedRecord) {
 		}
 	}
 	for index, body := range p.Replicas.FetchBodies(ctx, p.Set.Index, revisions) {
-		if value, err := record.ParseValue(revisions[index].Record); err == nil && len(body) >= value.DataSize {
-			fetched[index].body = record.KnownData{Revision: value.Revision, Data: body[:value.DataSize]}
+		if value, err := record.ParseValue(revisions[index].Record); err == nil && len(body) >= value.GetStoredSize() {
+			fetched[index].body = record.KnownData{Revision: value.Revision, Data: body[:value.GetStoredSize()]}
 		}
 	}
 }

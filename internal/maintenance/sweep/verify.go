@@ -250,7 +250,7 @@ func (v *verifier) verifyShardPage(ctx context.Context, p *pass) error {
 		return err
 	}
 	for _, shard := range result.Damaged {
-		for _, name := range v.ListReferrers(shard.Parent) {
+		for _, name := range v.ListReferrers(shard) {
 			if err := v.repairer.ReportExtents(ctx, name, repairqueue.SelectOne(shard.ID)); err != nil {
 				return err
 			}

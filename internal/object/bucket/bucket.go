@@ -192,7 +192,7 @@ func (c *Catalog) closeScopes(ctx context.Context, name string, bucket codec.Buc
 }
 
 func (c *Catalog) checkBucketEmpty(ctx context.Context, name string, isStrict bool) error {
-	entries, _, err := c.records.Scan(ctx, record.ScanRequest{Prefix: recordname.FormatObject(name, ""), Limit: 1, Strict: isStrict})
+	entries, err := c.findFirstObject(ctx, name, isStrict)
 	// ErrScopeClosed means that the scan met a live revision whose recovery was refused.
 	if len(entries) > 0 || errors.Is(err, record.ErrScopeClosed) {
 		return s3error.ErrBucketNotEmpty

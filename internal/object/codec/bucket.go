@@ -6,6 +6,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 )
 
@@ -37,12 +38,23 @@ func (i BucketIdentity) GetRecreationTime() time.Time {
 // The epochs of a name only increase.
 type BucketRecord struct {
 	BucketIdentity
-	State         BucketState
-	Epoch         uint64 // incremented by every change of state
-	EncodedTags   []byte // Data of the main record
-	Revision      string
-	ModTime       time.Time
-	unknownFields []byte
+	State      BucketState
+	Epoch      uint64 // incremented by every change of state
+	Versioning protocol.VersioningMode
+	// IsVersioningPending means, in the main record, that some scope may lack Versioning.
+	IsVersioningPending bool
+	EncodedTags         []byte // Data of the main record
+	Revision            string
+	ModTime             time.Time
+	unknownFields       []byte
+}
+
+// versioningPendingFlag is above the flags that disks read.
+const versioningPendingFlag = 0x10
+
+// GetVersioning returns the state under which the bucket's objects are written.
+func (b *BucketRecord) GetVersioning() protocol.Versioning {
+	return protocol.Versioning{Mode: b.Versioning, Epoch: b.Epoch}
 }
 
 // EncodeMeta returns the record's Meta. It starts with the byte that makes a scope record open or closed.
@@ -50,6 +62,9 @@ func (b *BucketRecord) EncodeMeta() []byte {
 	meta := []byte{0, formatVersion, byte(b.State)}
 	if b.State == BucketActive {
 		meta[0] = record.ScopeOpen
+	}
+	if meta[0] |= record.EncodeScopeMode(b.Versioning); b.IsVersioningPending {
+		meta[0] |= versioningPendingFlag
 	}
 	meta = wire.AppendUvarint(meta, b.Epoch)
 	meta = wire.AppendUvarint(meta, b.Generation)
@@ -60,11 +75,12 @@ func (b *BucketRecord) EncodeMeta() []byte {
 // DecodeBucket decodes a main or scope record.
 func DecodeBucket(value record.Value) (BucketRecord, error) {
 	d := wire.NewDecoder(value.Meta)
-	d.Byte()
+	flags := d.Byte()
 	checkFormatVersion(d)
 	b := BucketRecord{State: BucketState(d.Int(int(BucketDeleting))), Epoch: d.Uvarint(), EncodedTags: value.Data, Revision: value.ETag}
 	b.Generation, b.Created = d.Uvarint(), readTime(d)
 	b.ModTime = value.ModTime
+	b.Versioning, b.IsVersioningPending = record.DecodeScopeMode(flags), flags&versioningPendingFlag != 0
 	b.unknownFields = readTaggedFields(d, nil)
 	return b, checkDecoded(d, recordname.KindBucket)
 }

@@ -35,7 +35,7 @@ var moveMutations = []mutation{
 		original: "v.checkServing(request.Key)", replacement: "nil", violations: "linearizability", schedule: "outdatedSource",
 	},
 	{
-		name: "epoch-check-of-scans", directory: "kv/client", function: "ScanPage",
+		name: "epoch-check-of-scans", directory: "kv/client", function: "readInCurrentLayout",
 		original: "outdated < 0", replacement: "true", violations: "linearizability", schedule: "outdatedSource",
 	},
 	{
@@ -83,7 +83,7 @@ var moveMutations = []mutation{
 	},
 	{
 		name: "relocation-condition", directory: "object/reference", function: "swapBatch",
-		original:    "target.Condition.IfRevision = stored.Revision",
+		original:    "target.Condition = stored.RequireUnchanged()",
 		replacement: "current, _ := r.writer.records.Get(ctx, target.Key, false); target.Condition.IfRevision = current.Revision",
 		test:        "maintenance/rebalance:TestRelocationKeepsConcurrentChanges",
 	},
