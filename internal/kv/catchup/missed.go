@@ -119,14 +119,16 @@ func (m *MissedWrites) PutRow(key string, record revisioned.Record, shard []byte
 	return nil
 }
 
-// RecordMark classifies the write that mark refers to, and its rows.
+// RecordMark classifies the writes that mark refers to.
 func (m *MissedWrites) RecordMark(mark message.MarkRequest) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, row := range m.rows[revisioned.Change{Key: mark.Key, Revision: mark.Revision}] {
-		m.classifyWrite(row, m.peers&^mark.Acknowledged)
+	if mark.Subject != message.MarksRevision {
+		for _, row := range m.rows[revisioned.Change{Key: mark.Key, Revision: mark.Revision}] {
+			m.classifyWrite(row, m.peers&^mark.Acknowledged)
+		}
 	}
-	if write := m.latest[mark.Key]; write != nil && write.Revision == mark.Revision {
+	if write := m.latest[mark.Key]; write != nil && write.Revision == mark.Revision && mark.Subject != message.MarksOnlyRows {
 		write.Flags |= revisioned.Marked
 		m.classifyWrite(write, m.peers&^mark.Acknowledged)
 	}

@@ -45,8 +45,9 @@ type commit struct {
 	trailer   *message.TrailerEncoder // nil if the disks assume the right one
 	localBody []byte                  // all data shards, if this server's disk stores them instead of its own
 
-	markTimer atomic.Pointer[time.Timer] // set once the revision is current
-	isMarked  atomic.Bool
+	markTimer       atomic.Pointer[time.Timer] // set once the revision is current
+	isMarked        atomic.Bool
+	hasUnmarkedRows atomic.Bool
 }
 
 // startCommit writes next under the lock's token, and does not wait for the disks.
@@ -97,6 +98,7 @@ func (c *commit) sendWrites(rows []record.Row) {
 	}
 	c.request = request.Append(buffer.Get(forward.HeadBufferSize)[:0])
 	defer buffer.Put(c.request)
+	c.hasUnmarkedRows.Store(len(rows) > 0)
 	c.trailer = c.newTrailer(rows, request.Scope != "")
 	defer c.trailer.Release()
 	if data := c.state.JoinData(); len(data) > 0 {
@@ -237,18 +239,27 @@ func (c *commit) handleReply(position int, err error) {
 		c.key.set.Health[position].RecordFull() // Its report may be on the way.
 	}
 	if err == nil && c.isMarked.Load() {
-		c.notifyMark(diskset.MaskOf(position)) // the first mark may have overtaken the write
+		c.notifyMark(diskset.MaskOf(position), message.MarksRevision) // the first mark may have overtaken the write
 	} else {
 		c.markIfComplete()
 	}
+	if c.takeRowMark() {
+		c.notifyMark(c.key.set.AllPositions(), message.MarksOnlyRows)
+	}
+}
+
+func (c *commit) hasAllReplies() bool {
+	_, outstanding := c.round.GetProgress()
+	return outstanding == 0 || outstanding&c.key.set.ResponsivePositions() == 0
+}
+
+// takeRowMark reports true once, when the disks that have the rows of c are known.
+func (c *commit) takeRowMark() bool {
+	return c.hasUnmarkedRows.Load() && c.hasAllReplies() && c.hasUnmarkedRows.Swap(false)
 }
 
 func (c *commit) markIfComplete() {
-	if c.markTimer.Load() == nil {
-		return
-	}
-	_, outstanding := c.round.GetProgress()
-	if outstanding == 0 || outstanding&c.key.set.ResponsivePositions() == 0 {
+	if c.markTimer.Load() != nil && c.hasAllReplies() {
 		c.sendMark()
 	}
 }
@@ -257,7 +268,11 @@ func (c *commit) sendMark() {
 	if c.isMarked.Swap(true) {
 		return
 	}
-	c.notifyMark(c.key.set.AllPositions())
+	subject := message.MarksRevision
+	if c.takeRowMark() {
+		subject = message.MarksRevisionAndRows
+	}
+	c.notifyMark(c.key.set.AllPositions(), subject)
 	c.key.mutex.Lock()
 	defer c.key.mutex.Unlock()
 	c.markTimer.Load().Stop()
@@ -266,9 +281,9 @@ func (c *commit) sendMark() {
 	}
 }
 
-func (c *commit) notifyMark(targets diskset.Mask) {
+func (c *commit) notifyMark(targets diskset.Mask, subject message.MarkSubject) {
 	set := c.key.set
-	mark := message.MarkRequest{Key: c.key.key.Name, Revision: c.state.Revision}
+	mark := message.MarkRequest{Subject: subject, Key: c.key.key.Name, Revision: c.state.Revision}
 	mark.Acknowledged, _ = c.round.GetProgress()
 	encoded := mark.Append(set.AppendPrefix(buffer.Get(forward.HeadBufferSize)[:0]))
 	set.Notify(targets, rpc.MarkRecord, encoded, false)

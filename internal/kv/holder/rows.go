@@ -183,7 +183,7 @@ func (h *Holder) ImportRow(ctx context.Context, name string, known record.KnownD
 		Class: transport.Small, Method: rpc.ImportRow, Initial: set.DiskCount, Minimum: set.WriteQuorum(),
 		OnReply: func(int, error) {
 			if accepted, outstanding := r.round.GetProgress(); outstanding&set.ResponsivePositions() == 0 {
-				mark := message.MarkRequest{Key: name, Revision: row.Revision, Acknowledged: accepted}
+				mark := message.MarkRequest{Subject: message.MarksOnlyRows, Key: name, Revision: row.Revision, Acknowledged: accepted}
 				set.Notify(accepted, rpc.MarkRecord, mark.Append(set.AppendPrefix(nil)), false)
 			}
 		},

@@ -152,8 +152,8 @@ func (v *Voter) handleWrite(c Call, body []byte) error {
 func (v *Voter) handleMark(c Call, body []byte) error {
 	d := wire.NewDecoder(body)
 	request := message.ReadMarkRequest(d)
-	if recordname.IsRow(request.Key) && d.Err() == nil {
-		v.options.Writes.RecordMark(request) // The row is stored marked.
+	if request.Subject == message.MarksOnlyRows && d.Err() == nil {
+		v.options.Writes.RecordMark(request) // Rows are stored marked.
 		return nil
 	}
 	if _, err := v.getTable(c, d, false); err != nil {
