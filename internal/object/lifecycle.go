@@ -33,7 +33,7 @@ type LifecycleDeletion struct {
 // Any number of passes may run at once. One pass is not safe for concurrent use.
 type LifecyclePass struct {
 	// CheckAuthor, if set, must accept the access key that has stored the rules before each batch of deletions.
-	CheckAuthor func(ctx context.Context, accessKeyID string) error
+	CheckAuthor func(ctx context.Context, authorID, bucket string, rules *lifecycle.Configuration) error
 	// ObserveDeletion, if set, receives each deletion as soon as its write has ended. Calls may be concurrent.
 	ObserveDeletion func(LifecycleDeletion)
 
@@ -194,7 +194,7 @@ func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []expiredEntry)
 		return nil, errRulesChanged
 	}
 	if author := lifecycle.FindAuthor(document); author != "" && p.CheckAuthor != nil {
-		if err := p.CheckAuthor(ctx, author); err != nil {
+		if err := p.CheckAuthor(ctx, author, p.bucket, p.rules); err != nil {
 			return nil, err
 		}
 	}

@@ -38,8 +38,8 @@ func (n *Node) listLifecycleRevisions(ctx context.Context) (map[string]string, e
 	return n.Configurations.ListRevisions(ctx, recordname.KindLifecycle)
 }
 
-// expireUploads also removes what else deleted buckets have left in set.
+// expireUploads also completes the interrupted changes of the buckets in set.
 func (n *Node) expireUploads(ctx context.Context, set int, maxIdle time.Duration) (expiredCount int, err error) {
 	stats, err := n.Uploads.ExpireUploads(ctx, set, maxIdle)
-	return stats.ExpiredCount, cmp.Or(err, n.Buckets.RemoveDeletedBuckets(ctx, set))
+	return stats.ExpiredCount, cmp.Or(err, n.Buckets.RemoveDeletedBuckets(ctx, set), n.Buckets.RepairAccessCopies(ctx, set))
 }

@@ -83,6 +83,7 @@ var errorCodes = [...]struct {
 	{format.ErrNotFinalized, http.StatusBadRequest, "InvalidRequest"},
 
 	{access.ErrUnknownKey, http.StatusForbidden, "InvalidAccessKeyId"},
+	{access.ErrDenied, http.StatusForbidden, "AccessDenied"},
 	{sigv4.ErrAnonymous, http.StatusForbidden, "AccessDenied"},
 	{sigv4.ErrMissingDate, http.StatusForbidden, "AccessDenied"},
 	{sigv4.ErrExpired, http.StatusForbidden, "AccessDenied"},

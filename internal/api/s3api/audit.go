@@ -60,7 +60,7 @@ func (r *request) buildAuditEntry() *audit.Entry {
 		Deletions:     r.audit.deletions,
 	}
 	if r.audit.isAuthenticated {
-		entry.SetAuthenticatedKey(r.accessKey)
+		entry.SetAuthenticatedKey(r.caller.Key)
 	}
 	return entry
 }

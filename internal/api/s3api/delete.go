@@ -110,7 +110,7 @@ func (r *request) deleteObjects() error {
 	var validTargets []deleteTarget
 	var entries []object.DeleteEntry
 	for _, target := range document.Objects {
-		if err := cmp.Or(r.authorizeAction(policy.DeleteObject, r.bucket, target.Key), target.validate()); err != nil {
+		if err := cmp.Or(r.authorizeDeletion(policy.DeleteObject, &target), target.validate()); err != nil {
 			addOutcome(target, err)
 			continue
 		}

@@ -12,7 +12,6 @@ import (
 
 	"skerry/internal/api/apierror"
 	"skerry/internal/api/httpserver"
-	"skerry/internal/object/access"
 )
 
 // statusClientClosed is the conventional status for a request that its client abandoned.
@@ -27,9 +26,9 @@ func (r *request) reportError(err error) apierror.Error {
 	if r.http.Context().Err() != nil || errors.Is(err, errClientDisconnected) || errors.Is(err, httpserver.ErrEvicted) {
 		return apierror.Error{Status: statusClientClosed, Code: "ClientDisconnected", Message: "the client closed the connection"}
 	}
-	if errors.Is(context.Cause(r.ctx), access.ErrUnknownKey) {
+	if isRevocation(context.Cause(r.ctx)) {
 		// A 403 would deny that an interrupted write may apply.
-		return apierror.Error{Status: http.StatusServiceUnavailable, Code: "ServiceUnavailable", Message: "the access key was revoked or expired during the request"}
+		return apierror.Error{Status: http.StatusServiceUnavailable, Code: "ServiceUnavailable", Message: "the access key was revoked or expired during the request, or has lost a permission"}
 	}
 	if second := time.Now().Unix(); r.lastErrorLogSecond.Swap(second) != second {
 		r.options.Logger.Warn("S3 request failed", "request_id", r.id, "operation", r.operation.name,

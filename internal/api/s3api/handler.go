@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,8 @@ type Options struct {
 	Observe func(Observation)
 	// Encryption may be nil, for a cluster that may store plaintext.
 	Encryption EncryptionState
+	// TrustedProxies may name the client and its protocol for the conditions of policies.
+	TrustedProxies []netip.Prefix
 	// Audit may be nil.
 	Audit  *audit.Log
 	Logger *slog.Logger

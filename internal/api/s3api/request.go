@@ -80,17 +80,23 @@ func (r *request) serve(hostBucket string) error {
 	if routeErr == nil && !op.isRead() && r.connection != nil {
 		arrival = r.connection.Stalls().BeginArrival(r.sentAfter)
 	}
-	if err := r.authenticate(hostBucket); err != nil {
+	err := r.authenticate(hostBucket)
+	if errors.Is(err, sigv4.ErrAnonymous) {
+		err = r.admitAnonymous()
+	}
+	if err != nil {
 		return err
 	}
 	r.removeImpliedCacheControl()
 	defer r.watchAccessKey()()
-	r.ctx = r.options.Admission.WithAccessKey(r.ctx, r.accessKey.ID)
+	if !r.caller.IsAnonymous() {
+		r.ctx = r.options.Admission.WithAccessKey(r.ctx, r.caller.GetOwnerID())
+	}
 	if routeErr != nil {
 		return routeErr
 	}
 	op.removeIgnoredHeaders(r.header)
-	if err := r.authorizeOperation(op, r.bucket, r.key, r.header); err != nil {
+	if err := r.authorizeOperation(); err != nil {
 		return err
 	}
 	if err := op.checkInputs(r.header, r.query, r.authorization.IsVersion2); err != nil {
@@ -118,7 +124,7 @@ func (r *request) serve(hostBucket string) error {
 		return err
 	}
 	r.hasUnconfirmedKey = op.isRead()
-	err := op.serve(r)
+	err = op.serve(r)
 	return cmp.Or(r.confirmAccessKey(), err) // An error such as NoSuchKey also describes the bucket.
 }
 
@@ -129,12 +135,12 @@ func (r *request) authenticate(hostBucket string) (err error) {
 		if err != nil {
 			return "", err
 		}
-		r.authorizer = authorizer{accessKey: key, conditionValues: r.query}
+		r.caller.Key = key
 		return string(key.Secret), nil
 	})
-	if r.accessKey != nil {
+	if r.caller.Key != nil {
 		isMatch := !errors.Is(err, sigv4.ErrSignatureMismatch)
-		if err := r.options.Admission.AdmitLogin(r.ctx, r.http, string(r.accessKey.Secret), isMatch); err != nil {
+		if err := r.options.Admission.AdmitLogin(r.ctx, r.http, string(r.caller.Key.Secret), isMatch); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"skerry/internal/api/sigv4"
 	"skerry/internal/base/clock"
+	"skerry/internal/kv/sendtime"
 	"skerry/internal/object/access"
 )
 
@@ -21,7 +22,14 @@ func (r *request) RenewAuthorization(ctx context.Context) (validUntil time.Durat
 	if expiry := r.authorization.ExpiresAt; !expiry.IsZero() && r.options.Keys.HasExpired(expiry.Add(time.Since(r.started))) {
 		return 0, sigv4.ErrExpired
 	}
-	return r.options.Keys.RecheckKey(ctx, r.accessKey)
+	keyValidUntil := sendtime.NoDeadline
+	if !r.caller.IsAnonymous() {
+		if keyValidUntil, err = r.options.Keys.RecheckKey(ctx, r.caller.Key); err != nil {
+			return 0, err
+		}
+	}
+	validUntil, err = r.recheckGrants(ctx)
+	return min(validUntil, keyValidUntil), err
 }
 
 // confirmAccessKey renews the authorization of a read once, before its response starts.
@@ -34,18 +42,15 @@ func (r *request) confirmAccessKey() error {
 	return err
 }
 
-// watchAccessKey cancels the request once its key is revoked or has expired. It must
+// watchAccessKey cancels the request once its key is revoked or has expired, or a bucket policy has ended its permission. It must
 // precede Connection.WatchDisconnection, whose Err a derived cancelable context would hide.
 func (r *request) watchAccessKey() (stop func()) {
-	if !r.options.Keys.IsRevocable(r.accessKey) {
-		return func() {}
-	}
 	ctx, cancel := context.WithCancelCause(r.ctx) // The end of the HTTP request cancels the parent.
 	r.ctx = ctx
 	var isStopped atomic.Bool
 	timer := time.AfterFunc(keyCheckInterval, func() {
 		for !isStopped.Load() && ctx.Err() == nil {
-			if _, err := r.options.Keys.LookupKey(ctx, r.accessKey.ID); errors.Is(err, access.ErrUnknownKey) {
+			if _, err := r.RenewAuthorization(ctx); isRevocation(err) {
 				cancel(err)
 			}
 			clock.Sleep(ctx, keyCheckInterval)
@@ -55,4 +60,9 @@ func (r *request) watchAccessKey() (stop func()) {
 		timer.Stop()
 		isStopped.Store(true)
 	}
+}
+
+// isRevocation reports whether an error of RenewAuthorization is definite.
+func isRevocation(err error) bool {
+	return errors.Is(err, access.ErrUnknownKey) || errors.Is(err, access.ErrDenied)
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"skerry/internal/api/apierror"
+	"skerry/internal/object/access"
 	"skerry/internal/object/access/policy"
 	"skerry/internal/object/s3error"
 )
@@ -52,11 +53,13 @@ type operation struct {
 	name string
 	// actions are needed on the resource of the URL. serve authorizes any resource that the headers or the body name.
 	actions []policy.Action
-	// coverage is someKey if only the body names the objects.
-	coverage coverage
-	class    admissionClass
-	vary     string // the Vary header; empty if responses are not cacheable
-	serve    func(*request) error
+	// coverage is access.SomeKey if only the body names the objects.
+	coverage access.Coverage
+	// isUploadStep is the value of policy.Context.IsUploadStep.
+	isUploadStep bool
+	class        admissionClass
+	vary         string // the Vary header; empty if responses are not cacheable
+	serve        func(*request) error
 	// refusal, if set, is the answer to every request, and replaces serve.
 	refusal error
 }
@@ -98,8 +101,13 @@ func (op *operation) withClass(class admissionClass) *operation {
 	return op
 }
 
+func (op *operation) asUploadStep() *operation {
+	op.isUploadStep = true
+	return op
+}
+
 func (op *operation) withKeysInBody() *operation {
-	op.coverage = someKey
+	op.coverage = access.SomeKey
 	return op
 }
 

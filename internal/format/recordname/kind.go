@@ -19,7 +19,8 @@ const (
 	KindCORS      Kind = 'C'
 	KindLifecycle Kind = 'L'
 	KindQuota     Kind = 'Q'
-	// KindDeletedBucket needs format.Version5.
+	// KindAccess and KindDeletedBucket need format.Version5.
+	KindAccess        Kind = 'A'
 	KindDeletedBucket Kind = 'Z'
 
 	KindLayout     Kind = 'T'
@@ -86,6 +87,7 @@ var kindTable = [256]Properties{
 	KindLifecycle: {Description: "lifecycle rules of bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForAllWrites, IsDiscardedWithBucket: true},
 	KindQuota:     {Description: "quota of bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForAllWrites},
 
+	KindAccess:        {Description: "policy of bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForAllWrites, IsDiscardedWithBucket: true},
 	KindDeletedBucket: {Description: "last deletion of bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForAllWrites},
 
 	KindLayout:     {Description: "cluster layout", Fields: NoFields, Reserve: ReserveForAllWrites},

@@ -23,8 +23,8 @@ func (s *KeyStore) computeRootAuthorID(root *Key) string {
 	return fmt.Sprintf("%s%x", rootIDPrefix, mac.Sum(nil)[:8])
 }
 
-// CheckAuthor returns the error of LookupKey for the key that has authorID. A root key that the configuration lacks is unknown.
-func (s *KeyStore) CheckAuthor(ctx context.Context, authorID string) error {
+// FindAuthor is LookupKey for the key that has authorID. A root key that the configuration lacks is unknown.
+func (s *KeyStore) FindAuthor(ctx context.Context, authorID string) (Caller, error) {
 	id := authorID
 	if strings.HasPrefix(authorID, rootIDPrefix) {
 		for _, root := range s.roots {
@@ -33,6 +33,6 @@ func (s *KeyStore) CheckAuthor(ctx context.Context, authorID string) error {
 			}
 		}
 	}
-	_, err := s.LookupKey(ctx, id)
-	return err
+	key, err := s.LookupKey(ctx, id)
+	return Caller{Key: key}, err
 }

@@ -166,7 +166,7 @@ func (c *Catalog) finishDeletion(ctx context.Context, name string, bucket codec.
 		err = c.checkContentTimes(ctx, name)
 	}
 	if err == nil {
-		bucket.EncodedTags = nil
+		bucket.EncodedTags, bucket.AccessCopy = nil, ""
 		if err := c.changeBucketState(ctx, name, &bucket, codec.BucketDeleted); err != nil {
 			return err
 		}

@@ -50,8 +50,15 @@ type group struct {
 
 func findGroupIndex(bucketName string) uint64 { return xxh3.HashString(bucketName) % groupCount }
 
-func (t *revisionTable) findRevisions(bucketName string) revisions {
-	return t.groups[findGroupIndex(bucketName)].buckets[bucketName]
+// findRevisions leaves the revisions of other kinds empty.
+func (t *revisionTable) findRevisions(bucketName string, kinds []recordname.Kind) (selected revisions) {
+	if listed, isListed := t.groups[findGroupIndex(bucketName)].buckets[bucketName]; isListed {
+		for _, kind := range kinds {
+			index := bucket.FindDocumentIndex(kind)
+			selected[index] = listed[index]
+		}
+	}
+	return selected
 }
 
 func (c *Cache) pollWhileUsed() {
@@ -108,7 +115,7 @@ func (c *Cache) ListRevisions(ctx context.Context, kind recordname.Kind) (map[st
 		return c.buckets.ListConfigurations(ctx, kind)
 	}
 	c.table.Store(table) // Any table is valid from its own scanStart.
-	kindIndex, byBucket := slices.Index(bucket.DocumentKinds[:], kind), map[string]string{}
+	kindIndex, byBucket := bucket.FindDocumentIndex(kind), map[string]string{}
 	for _, listed := range &table.groups {
 		for name, revisions := range listed.buckets {
 			if revisions[kindIndex] != "" {
@@ -125,7 +132,7 @@ func decodeGroup(encoded []byte) (group, error) {
 	for d.Len() > 0 {
 		name, kind, revision := d.Text(), recordname.Kind(d.Byte()), d.Text()
 		// A newer watcher may know further kinds.
-		if kindIndex := slices.Index(bucket.DocumentKinds[:], kind); kindIndex >= 0 {
+		if kindIndex := bucket.FindDocumentIndex(kind); kindIndex >= 0 {
 			listed := decoded.buckets[name]
 			listed[kindIndex] = revision
 			decoded.buckets[name] = listed

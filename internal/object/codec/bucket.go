@@ -4,6 +4,8 @@ import (
 	"math"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"skerry/internal/base/wire"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/protocol"
@@ -44,6 +46,7 @@ type BucketRecord struct {
 	// IsVersioningPending means, in the main record, that some scope may lack Versioning.
 	IsVersioningPending bool
 	EncodedTags         []byte // Data of the main record
+	AccessCopy          string // see bucket.Catalog.ReadAccess
 	Revision            string
 	ModTime             time.Time
 	unknownFields       []byte
@@ -69,6 +72,7 @@ func (b *BucketRecord) EncodeMeta() []byte {
 	meta = wire.AppendUvarint(meta, b.Epoch)
 	meta = wire.AppendUvarint(meta, b.Generation)
 	meta = appendTime(meta, b.Created)
+	meta = appendTextField(meta, bucketAccessCopyField, b.AccessCopy)
 	return append(meta, b.unknownFields...)
 }
 
@@ -81,11 +85,11 @@ func DecodeBucket(value record.Value) (BucketRecord, error) {
 	b.Generation, b.Created = d.Uvarint(), readTime(d)
 	b.ModTime = value.ModTime
 	b.Versioning, b.IsVersioningPending = record.DecodeScopeMode(flags), flags&versioningPendingFlag != 0
-	b.unknownFields = readTaggedFields(d, nil)
+	b.unknownFields = readTaggedFields(d, map[protowire.Number]*string{bucketAccessCopyField: &b.AccessCopy})
 	return b, checkDecoded(d, recordname.KindBucket)
 }
 
-// ConfigurationRecord holds one configuration document of a bucket, of recordname.KindCORS or recordname.KindLifecycle.
+// ConfigurationRecord holds one configuration document of a bucket, of one of bucket.DocumentKinds.
 // It outlives the deletion of its bucket, and applies only to the generation that it names.
 type ConfigurationRecord struct {
 	Generation uint64

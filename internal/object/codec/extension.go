@@ -14,6 +14,8 @@ const (
 	uploadIfNoneMatchField protowire.Number = 4
 	uploadVersionIDField   protowire.Number = 6
 	uploadReceiptField     protowire.Number = 5
+
+	bucketAccessCopyField protowire.Number = 15
 )
 
 // appendTextField omits an empty text.

@@ -101,6 +101,19 @@ func (p *Policy) evaluateStatements(request *Request, matchesResource func(s *st
 	return decision
 }
 
+// FindBestGrant returns an upper bound of what p allows principal on any resource. It is never Denied.
+func (p *Policy) FindBestGrant(principal Principal, action Action) (best Decision) {
+	if p == nil {
+		return NotAllowed
+	}
+	for index := range p.statements {
+		if s := &p.statements[index]; !s.isDeny && slices.Contains(s.actions, action) {
+			best = max(best, s.matchPrincipal(&principal))
+		}
+	}
+	return best
+}
+
 // IsReadOnly reports whether no statement of p allows a change.
 func (p *Policy) IsReadOnly() bool {
 	return !slices.ContainsFunc(p.statements, func(s statement) bool {
