@@ -79,7 +79,7 @@ func TestOlderVersionsAreHealedAndCollectedOnlyAfterTheirRemoval(t *testing.T) {
 func TestVersionInTheHeadOfACrashedHolderIsHealedAndStoredAsARow(t *testing.T) {
 	runSimulation(t, testnode.Options{ServerCount: 4, Heal: heal.Settings{GarbageGrace: time.Second}}, func(f *fixture) {
 		versions := versionContents{}
-		f.completeUpload(f.uploadParts("key", 2))
+		f.completeUpload(f.uploadParts("key", longLayoutPartCount))
 		versions.addCurrentVersion(f, "key")
 		f.enableVersioning()
 		f.putObject("key", 1000)
@@ -125,8 +125,6 @@ func TestRowOfAFailedCommitIsStoredAgain(t *testing.T) {
 		row.Flags |= revisioned.Marked
 		_, err = f.getStore(0).Put(name, row, current.Data[:len(current.Data)/dataShards], nil)
 		require.NoError(f, err)
-		f.cluster.Stop(1)
-		f.runSweep(0, heal.SweepRequest{})
 		f.cluster.ReplaceDisk(1, 0)
 		time.Sleep(time.Minute)
 

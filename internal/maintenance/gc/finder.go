@@ -72,10 +72,20 @@ func (f *Finder) ObserveChanges(changes []revisioned.Change) {
 	defer f.mutex.Unlock()
 	for _, change := range changes {
 		objectName, canOwnExtents := f.FindObjectName(change.Key)
-		if canOwnExtents && len(f.changedNames) < maxChangedNames && f.isCollector(objectName, serving) {
+		if canOwnExtents && mayReleaseExtents(change) && len(f.changedNames) < maxChangedNames && f.isCollector(objectName, serving) {
 			f.changedNames[recordname.FindHead(change.Key)] = true
 		}
 	}
+}
+
+// mayReleaseExtents is false for the changes by which a key gains versions, so that those cost nothing however many it has.
+// A version that is removed or changed gets a row, with a later revision than its ID.
+func mayReleaseExtents(change revisioned.Change) bool {
+	if change.Flags&revisioned.Versioned == 0 {
+		return true
+	}
+	name, _ := recordname.Parse(change.Key)
+	return name.Kind == recordname.KindVersion && name.VersionID != change.Revision
 }
 
 func (f *Finder) takeChangedNames() []string {
