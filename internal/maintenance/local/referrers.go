@@ -56,3 +56,19 @@ func (d *Disk) ListVersionRows(objectName string, ids []disk.ExtentID) (rowNames
 	slices.Sort(rowNames)
 	return slices.Compact(rowNames)
 }
+
+// FindStrayRow returns the row that a failed commit has left of the current version of a record. The usage
+// counts that version twice until the row is stored again. The row of a commit in flight costs only a rewrite.
+func (d *Disk) FindStrayRow(name string, revisions []revisioned.Record) (rowName string, isStray bool) {
+	const committedHead = revisioned.Versioned | revisioned.Marked
+	if len(revisions) != 1 || revisions[0].Flags&committedHead != committedHead || recordname.IsRow(name) {
+		return "", false
+	}
+	value, err := record.ParseValue(revisions[0])
+	if err != nil || value.Version.ID.IsZero() || value.Head.IsCurrentInRow {
+		return "", false
+	}
+	rowName = recordname.FormatVersion(name, value.Version.ID)
+	rows, _ := d.Store.Get(rowName)
+	return rowName, len(rows) > 0
+}

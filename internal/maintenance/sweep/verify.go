@@ -157,6 +157,8 @@ func (v *verifier) verifyRecordPage(ctx context.Context, p *pass) error {
 		names = append(names, name)
 		if repair.IsAbandoned(revisions) {
 			abandoned = append(abandoned, name)
+		} else if rowName, isStray := v.FindStrayRow(name, revisions); isStray {
+			abandoned = append(abandoned, rowName)
 		}
 		return "", true
 	})
