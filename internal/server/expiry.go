@@ -30,7 +30,7 @@ func (n *Node) beginLifecyclePass(ctx context.Context, set int, bucketName strin
 func (n *Node) checkRuleAuthor(ctx context.Context, authorID, bucketName string, rules *lifecycle.Configuration) error {
 	author, err := n.Keys.FindAuthor(ctx, authorID)
 	if errors.Is(err, access.ErrUnknownKey) {
-		return fmt.Errorf("access key %s, which stored the rules, is revoked or has expired; review them and store them again", authorID)
+		return fmt.Errorf("access key or role %s, which stored the rules, is revoked or has expired; review them and store them again", authorID)
 	}
 	if err != nil {
 		return err

@@ -84,6 +84,8 @@ var errorCodes = [...]struct {
 
 	{access.ErrUnknownKey, http.StatusForbidden, "InvalidAccessKeyId"},
 	{access.ErrDenied, http.StatusForbidden, "AccessDenied"},
+	{access.ErrInvalidToken, http.StatusBadRequest, "InvalidToken"},
+	{access.ErrExpiredToken, http.StatusBadRequest, "ExpiredToken"},
 	{sigv4.ErrAnonymous, http.StatusForbidden, "AccessDenied"},
 	{sigv4.ErrMissingDate, http.StatusForbidden, "AccessDenied"},
 	{sigv4.ErrExpired, http.StatusForbidden, "AccessDenied"},

@@ -33,6 +33,11 @@ type Entry struct {
 	// KeyDescription identifies the owner of an authenticated key, also after its revocation.
 	KeyDescription string `json:"key_description,omitempty"`
 	IsPresigned    bool   `json:"presigned,omitempty"`
+	// These describe the session of a temporary credential that the request has used or asked for.
+	Role    string `json:"role,omitempty"`
+	Session string `json:"session,omitempty"`
+	Subject string `json:"subject,omitempty"`
+	Issuer  string `json:"issuer,omitempty"`
 
 	Operation string `json:"operation"`
 	Bucket    string `json:"bucket,omitempty"`
@@ -75,6 +80,17 @@ func (e *Entry) SetAuthenticatedKey(key *access.Key) {
 	e.isMonitor = key.Role == access.Monitor
 }
 
+// SetAuthenticatedCaller is SetAuthenticatedKey for a key that may be temporary.
+func (e *Entry) SetAuthenticatedCaller(caller access.Caller) {
+	if caller.Key != nil {
+		e.SetAuthenticatedKey(caller.Key)
+	}
+	if session := caller.Session; session != nil {
+		e.AccessKey, e.IsAuthenticated = session.AccessKeyID, true
+		e.Role, e.Session, e.Subject, e.Issuer = session.Role.Name, session.Name, session.Subject, session.Issuer
+	}
+}
+
 // RedactUnverifiedKey returns id, unless it is long enough to be a secret key that was typed in its place.
 func RedactUnverifiedKey(id string) string {
 	if len(id) > maxUnverifiedKeyBytes {
@@ -85,7 +101,7 @@ func RedactUnverifiedKey(id string) string {
 
 // isFailedLogin excludes the requests whose key could not be looked up.
 func (e *Entry) isFailedLogin() bool {
-	return e.AccessKey != "" && !e.IsAuthenticated && e.Status <= http.StatusForbidden
+	return (e.AccessKey != "" || e.Role != "") && !e.IsAuthenticated && e.Status <= http.StatusForbidden
 }
 
 // isUnprivileged reports whether the request needed no access to any data. DeleteObjects reports denials with status 200.

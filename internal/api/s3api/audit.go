@@ -7,6 +7,7 @@ import (
 	"skerry/internal/api/audit"
 	"skerry/internal/api/s3header"
 	"skerry/internal/api/sigv4"
+	"skerry/internal/object/access/webidentity"
 )
 
 const runningDownloadDelay = time.Second
@@ -17,6 +18,12 @@ type auditDetails struct {
 	isAuthenticated bool
 	errorCode       string
 	deletions       []audit.Deletion
+	assumption      *assumptionDetails // nil unless the request asks for a temporary credential
+}
+
+type assumptionDetails struct {
+	roleName, sessionName, createdKey string
+	identity                          webidentity.Identity
 }
 
 func (r *request) recordAuditEntry() {
@@ -60,7 +67,13 @@ func (r *request) buildAuditEntry() *audit.Entry {
 		Deletions:     r.audit.deletions,
 	}
 	if r.audit.isAuthenticated {
-		entry.SetAuthenticatedKey(r.caller.Key)
+		entry.SetAuthenticatedCaller(r.caller)
+	}
+	if asked := r.audit.assumption; asked != nil && r.caller.Session == nil {
+		entry.Role, entry.Session, entry.CreatedKey = asked.roleName, asked.sessionName, asked.createdKey
+		if r.audit.isAuthenticated {
+			entry.IsAuthenticated, entry.Subject, entry.Issuer = true, cmp.Or(asked.identity.Subject, r.caller.GetOwnerID()), asked.identity.Issuer
+		}
 	}
 	return entry
 }

@@ -12,6 +12,7 @@ import (
 
 	"skerry/internal/api/apierror"
 	"skerry/internal/api/httpserver"
+	"skerry/internal/api/sts"
 )
 
 // statusClientClosed is the conventional status for a request that its client abandoned.
@@ -71,8 +72,8 @@ func (r *request) writeError(err error) {
 	}
 	encoded := bytes.NewBuffer(make([]byte, 0, 384))
 	start, end := "<Error>", "</Error>"
-	if r.operation.name == queryAPIName {
-		start, end = "<ErrorResponse><Error>", "</Error></ErrorResponse>"
+	if r.operation.isQuery {
+		start, end = `<ErrorResponse xmlns="`+sts.Namespace+`"><Error>`, "</Error></ErrorResponse>"
 	}
 	encoded.WriteString(xml.Header)
 	encoded.WriteString(start)

@@ -49,7 +49,7 @@ func (r *request) putLifecycleRules() error {
 	if err := r.authorizeLifecycleRules(rules); err != nil {
 		return err
 	}
-	if authorID := r.options.Keys.GetAuthorID(r.caller.Key); authorID != "" {
+	if authorID := r.options.Keys.GetAuthorID(r.caller); authorID != "" {
 		data = lifecycle.AppendAuthor(data, authorID)
 	}
 	switch minimumSize := r.header.Get(minimumSizeHeader); minimumSize {

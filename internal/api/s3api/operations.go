@@ -143,7 +143,6 @@ func listUnsupportedOperations() []*operation {
 	listenInputs := acceptParameters("prefix", "suffix", "ping")
 	return []*operation{
 		newUnsupportedOperation("POST /bucket", "PostObject", "an HTML form upload"),
-		newUnsupportedOperation("POST /", queryAPIName, "a request to STS, IAM or another service than S3"),
 		newUnsupportedOperation("GET /?events", "ListenNotification", "listening for events", listenInputs),
 		newUnsupportedOperation("GET /bucket?events", "ListenBucketNotification", "listening for events", listenInputs),
 	}

@@ -14,6 +14,7 @@ import (
 	"skerry/internal/api/httpserver"
 	"skerry/internal/api/s3header"
 	"skerry/internal/api/sigv4"
+	"skerry/internal/api/sts"
 	"skerry/internal/base/stall"
 )
 
@@ -66,6 +67,9 @@ func (r *request) serve(hostBucket string) error {
 	if r.http.Method == http.MethodOptions {
 		r.operation, r.vary = preflightOperation, preflightOperation.vary
 		return r.servePreflight()
+	}
+	if r.http.Method == http.MethodPost && r.bucket == "" && r.key == "" {
+		return sts.TranslateError(r.serveSTS())
 	}
 	r.prepareCORSHeaders()
 	if r.http.URL.RawQuery != "" {
@@ -129,15 +133,20 @@ func (r *request) serve(hostBucket string) error {
 }
 
 func (r *request) authenticate(hostBucket string) (err error) {
-	r.authorization, err = r.verifier.Verify(r.http, hostBucket, func(id string) (string, error) {
-		r.audit.claimedKey = id
-		key, err := r.options.Keys.LookupKey(r.ctx, id)
-		if err != nil {
-			return "", err
-		}
-		r.caller.Key = key
-		return string(key.Secret), nil
-	})
+	r.authorization, err = r.verifier.Verify(r.http, hostBucket, r.lookUpSecret)
+	return r.finishAuthentication(err)
+}
+
+// lookUpSecret sets the caller, which is only a claim until the signature is verified.
+func (r *request) lookUpSecret(accessKeyID string) (string, error) {
+	r.audit.claimedKey = accessKeyID
+	caller, secret, err := r.options.Keys.LookupCaller(r.ctx, accessKeyID, sigv4.FindSessionToken(r.header, r.query))
+	r.caller = caller
+	return string(secret), err
+}
+
+// finishAuthentication takes the result of the signature's verification.
+func (r *request) finishAuthentication(err error) error {
 	if r.caller.Key != nil {
 		isMatch := !errors.Is(err, sigv4.ErrSignatureMismatch)
 		if err := r.options.Admission.AdmitLogin(r.ctx, r.http, string(r.caller.Key.Secret), isMatch); err != nil {

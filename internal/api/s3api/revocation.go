@@ -8,7 +8,6 @@ import (
 
 	"skerry/internal/api/sigv4"
 	"skerry/internal/base/clock"
-	"skerry/internal/kv/sendtime"
 	"skerry/internal/object/access"
 )
 
@@ -18,18 +17,24 @@ const keyCheckInterval = 500 * time.Millisecond
 // RenewAuthorization implements sendtime.Authorizer. It precedes each write of the request, and the response to a read.
 // A machine that was frozen with its clock trusts its caches until it hears from a peer, which both of those guarantee.
 func (r *request) RenewAuthorization(ctx context.Context) (validUntil time.Duration, err error) {
-	// The expiry of a signature applies to the start of the request. time.Since omits a freeze, which may have preceded that.
-	if expiry := r.authorization.ExpiresAt; !expiry.IsZero() && r.options.Keys.HasExpired(expiry.Add(time.Since(r.started))) {
+	if r.hasStartedAfter(r.authorization.ExpiresAt) {
 		return 0, sigv4.ErrExpired
 	}
-	keyValidUntil := sendtime.NoDeadline
-	if !r.caller.IsAnonymous() {
-		if keyValidUntil, err = r.options.Keys.RecheckKey(ctx, r.caller.Key); err != nil {
-			return 0, err
-		}
+	if session := r.caller.Session; session != nil && r.hasStartedAfter(session.Expires) {
+		return 0, access.ErrExpiredToken
+	}
+	keyValidUntil, err := r.options.Keys.RecheckCaller(ctx, r.caller)
+	if err != nil {
+		return 0, err
 	}
 	validUntil, err = r.recheckGrants(ctx)
 	return min(validUntil, keyValidUntil), err
+}
+
+// hasStartedAfter compares expiry, which is zero for never, with the start of the request by the cluster's
+// present time. time.Since omits a freeze, which may have preceded that start.
+func (r *request) hasStartedAfter(expiry time.Time) bool {
+	return !expiry.IsZero() && r.options.Keys.HasExpired(expiry.Add(time.Since(r.started)))
 }
 
 // confirmAccessKey renews the authorization of a read once, before its response starts.

@@ -21,9 +21,6 @@ const (
 	objectResource  = "/bucket/key"
 )
 
-// queryAPIName stands for all operations of AWS's query protocol, which names them in a form.
-const queryAPIName = "QueryAPI"
-
 // route selects an operation.
 type route struct {
 	method      string
@@ -60,6 +57,8 @@ type operation struct {
 	class        admissionClass
 	vary         string // the Vary header; empty if responses are not cacheable
 	serve        func(*request) error
+	// isQuery marks an action of AWS's query protocol, which has no route and another form of errors.
+	isQuery bool
 	// refusal, if set, is the answer to every request, and replaces serve.
 	refusal error
 }

@@ -10,7 +10,7 @@ import (
 // It refuses one that has a part of a signature, because its sender does not mean to be anonymous.
 func AcceptUnsigned(r *http.Request) (Authorization, error) {
 	query := r.URL.Query()
-	if hasSignatureParameter(query) || r.Header.Get("X-Amz-Security-Token") != "" {
+	if hasSignatureParameter(query) || FindSessionToken(r.Header, query) != "" {
 		return Authorization{}, fmt.Errorf("%w, but has a part of a signature", ErrAnonymous)
 	}
 	if err := copyParametersToHeader(query, r.Header); err != nil {

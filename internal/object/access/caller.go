@@ -6,14 +6,6 @@ import (
 	"skerry/internal/object/access/policy"
 )
 
-// IAMRole is a policy that callers assume for a limited time. It is shared and read-only.
-type IAMRole struct {
-	// ID is unique: a later role of the same Name has another one.
-	ID     string
-	Name   string
-	Policy *policy.Policy
-}
-
 // Session is the identity of a temporary credential. It is shared and read-only.
 type Session struct {
 	Role *IAMRole
@@ -28,6 +20,9 @@ type Session struct {
 	// Policy is the session policy. If it is not nil, it limits every permission of the session.
 	Policy  *policy.Policy
 	Expires time.Time
+
+	// These name the key that has assumed Role. Only the first is in the token.
+	parentAuthorID, parentKeyID string
 }
 
 // Caller is the sender of a request. At most one field is set, and none for an anonymous request.

@@ -97,7 +97,7 @@ func TestRootKeyIsNoAuthorAfterItsRetirement(t *testing.T) {
 	runClusterTest(t, func(t *testing.T, cluster *testnode.Cluster, _ *access.Key) {
 		root, err := cluster.Nodes[0].Keys.LookupKey(t.Context(), testnode.AccessKey)
 		require.NoError(t, err)
-		authorID := cluster.Nodes[0].Keys.GetAuthorID(root)
+		authorID := cluster.Nodes[0].Keys.GetAuthorID(access.Caller{Key: root})
 		require.NoError(t, testobject.GetError(cluster.Nodes[1].Keys.FindAuthor(t.Context(), authorID)))
 		retireRootKey(t, cluster, 0, 1, 2, 3)
 		require.ErrorIs(t, testobject.GetError(cluster.Nodes[1].Keys.FindAuthor(t.Context(), authorID)), access.ErrUnknownKey)

@@ -74,12 +74,12 @@ func TestKeyringDependsOnTheClusterSecret(t *testing.T) {
 				decrypted, err := reader.decryptTable(encrypted)
 				require.NoError(t, err)
 				assert.Equal(t, newTestTable(), decrypted)
-				assert.True(t, reader.verifyID(writer.generateID()))
+				assert.True(t, reader.verifyID(writer.generateID(keyIDPrefix)))
 			}
 			_, err = foreign.decryptTable(encrypted)
 			assert.ErrorIs(t, err, ErrWrongSecret)
 		}
-		assert.False(t, own.verifyID(foreign.generateID()))
+		assert.False(t, own.verifyID(foreign.generateID(keyIDPrefix)))
 		assert.False(t, own.verifyID(""))
 	}
 }

@@ -28,7 +28,7 @@ type grammar struct {
 	compileStatement func(*statementSyntax, *statement) error
 }
 
-var identityGrammar = grammar{maxBytes: maxDocumentBytes, compileStatement: compileStorageStatement}
+var identityGrammar = grammar{maxBytes: maxDocumentBytes, compileStatement: compileIdentityStatement}
 
 type documentSyntax struct {
 	Version   string

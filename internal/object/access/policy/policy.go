@@ -19,7 +19,9 @@ type statement struct {
 	actions    []Action
 	// resourcePatterns match "BUCKET", "BUCKET/KEY", and "" for the service. They have wildcards.
 	resourcePatterns []string
-	conditions       []condition
+	// rolePatterns match the names of the roles for which a statement of an identity policy decides AssumeRole.
+	rolePatterns []string
+	conditions   []condition
 }
 
 // Request is one permission that an operation needs.
@@ -144,5 +146,5 @@ func Load(document []byte) *Policy {
 }
 
 func newTotalDenial(document []byte) *Policy {
-	return &Policy{document: document, statements: []statement{{isDeny: true, actions: slices.Concat(allActions, trustActions), resourcePatterns: []string{"*"}}}}
+	return &Policy{document: document, statements: []statement{{isDeny: true, actions: slices.Concat(allActions, trustActions), resourcePatterns: []string{"*"}, rolePatterns: []string{"*"}}}}
 }

@@ -59,15 +59,15 @@ func ParseRoleARN(arn string) (name string, isValid bool) {
 	return name, isValid && principalNamePattern.MatchString(name)
 }
 
-// formatProviderName returns the name by which a trust policy refers to an issuer.
-func formatProviderName(issuer string) string {
+// FormatProviderName returns the name by which a trust policy refers to an issuer.
+func FormatProviderName(issuer string) string {
 	if _, name, hasScheme := strings.Cut(issuer, "://"); hasScheme {
 		issuer = name
 	}
 	return strings.TrimSuffix(issuer, "/")
 }
 
-// principalPattern is one entry of a Principal element. Its Issuer is a result of formatProviderName.
+// principalPattern is one entry of a Principal element. Its Issuer is a result of FormatProviderName.
 type principalPattern struct {
 	Principal
 	isEveryone, isAccount bool
@@ -79,7 +79,7 @@ func (pattern *principalPattern) match(p *Principal) Decision {
 		pattern.isAccount && p.IsRoot,
 		pattern.KeyID != "" && pattern.KeyID == p.KeyID,
 		pattern.SessionName != "" && pattern.SessionName == p.SessionName && pattern.RoleName == p.RoleName,
-		pattern.Issuer != "" && pattern.Issuer == formatProviderName(p.Issuer):
+		pattern.Issuer != "" && pattern.Issuer == FormatProviderName(p.Issuer):
 		return Allowed
 	case pattern.RoleName != "" && pattern.SessionName == "" && pattern.RoleName == p.RoleName:
 		return AllowedForRole

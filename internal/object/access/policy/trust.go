@@ -70,7 +70,7 @@ func (s *statement) findTrustKey(name string) *conditionKey {
 			continue
 		}
 		return newContextKey(compareText, func(r *Request) string {
-			if formatProviderName(r.Principal.Issuer) != pattern.Issuer {
+			if FormatProviderName(r.Principal.Issuer) != pattern.Issuer {
 				return ""
 			}
 			return getClaim(r.Context)

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 )
@@ -14,6 +15,7 @@ func (p *Policy) NeedsVersion5() bool {
 	var syntax struct {
 		Statement oneOrMore[struct {
 			Action    oneOrMore[string]
+			Resource  oneOrMore[string]
 			Condition map[string]map[string]oneOrMore[string]
 		}]
 	}
@@ -31,7 +33,8 @@ func (p *Policy) NeedsVersion5() bool {
 			actions, _ := expandAction(pattern, allActions)
 			return isSubset(actions, version5Actions)
 		})
-		if hasNewAction || slices.ContainsFunc(compiled.conditions, func(c condition) bool { return !c.key.isListingParameter }) {
+		namesRole := slices.ContainsFunc(s.Resource, func(resource string) bool { return strings.HasPrefix(resource, rolePrefix) })
+		if hasNewAction || namesRole || slices.ContainsFunc(compiled.conditions, func(c condition) bool { return !c.key.isListingParameter }) {
 			return true
 		}
 	}
