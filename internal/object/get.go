@@ -36,6 +36,8 @@ type Object struct {
 	extentMap   codec.ExtentMap
 	bucket, key string
 	store       *Store // nil for an inline object
+	// encodedExtentMap is nil unless the gateway's cache may serve the object.
+	encodedExtentMap []byte
 }
 
 // GetObject reads an object's record. With ErrNotModified or ErrInvalidRange, and for a delete marker, the result's Info is valid.
@@ -52,6 +54,7 @@ func (s *Store) GetObject(ctx context.Context, request GetRequest) (Object, erro
 		return Object{Info: stored.Info}, err
 	}
 	o, err := s.openObject(&stored, &request)
+	o.encodedExtentMap = stored.Content
 	if err == nil && prefetch != nil && prefetch.awaitData(&stored, &o) {
 		o.prefetch = prefetch
 	}
@@ -135,7 +138,7 @@ func (o *Object) WriteBody(ctx context.Context, w io.Writer) error {
 		_, err := w.Write(o.body[o.Offset:][:o.Length])
 		return err
 	}
-	return o.writeExtents(ctx, w)
+	return o.writeThroughCache(ctx, w)
 }
 
 func (o *Object) writeExtents(ctx context.Context, w io.Writer) error {

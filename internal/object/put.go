@@ -31,7 +31,8 @@ func (s *Store) PutObject(ctx context.Context, request PutRequest) (codec.Info, 
 	ctx = s.records.BeginRequest(ctx)
 	rules := s.buckets.NewWriteRules(request.Bucket, request.Key)
 	rules.Watch = request.Body.Watch
-	if request.Body.Size < 0 || request.Body.Size > MaxInlineBytes {
+	defer s.beginHotWrite(&request, target.Key.Name)()
+	if request.Body.Size < 0 || request.Body.Size > MaxInlineBytes && request.Body.admitInline == nil {
 		// Do not receive gigabytes for a bucket that does not exist.
 		identity, err := s.buckets.FindBucket(ctx, request.Bucket, target.Key.Set)
 		if err != nil {
@@ -78,6 +79,9 @@ func (s *Store) storeBody(ctx context.Context, target reference.Target, body Bod
 	}
 	defer endWrite()
 	defer target.ClientWrite.Watch.Start(ctx)()
+	if body.admitInline != nil {
+		return s.storeHotBody(ctx, target, body, metadata, confirmQuota)
+	}
 	if body.Size > MaxInlineBytes {
 		// The body cannot be inline, and a slow upload would hold the head buffer to its end.
 		return s.storeExtents(ctx, target, newHashingReader(bodyReader{Body: body}, nil, false), metadata, confirmQuota)

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"context"
 	"io"
 	"time"
 
@@ -30,6 +31,8 @@ type Body struct {
 	knownMD5 []byte
 	// SourceVersionID is the codec.Info.VersionID of the source of a copy.
 	SourceVersionID string
+	// admitInline is set if the body is stored inline because its key is hot.
+	admitInline AdmitFunc
 }
 
 // Condition guards a write. Each field is empty, "*", or one ETag with or without quotes.
@@ -55,7 +58,12 @@ type PutRequest struct {
 	Body        Body
 	Metadata    codec.Metadata
 	Condition   Condition
+	// AdmitInline, if set, lets a hot key store up to MaxHotBytes inline. It precedes such a write.
+	AdmitInline AdmitFunc
 }
+
+// AdmitFunc waits until the load of set allows the write of a record with size bytes.
+type AdmitFunc func(ctx context.Context, set int, size int64) error
 
 // GetRequest is the input of Store.GetObject and Store.HeadObject.
 type GetRequest struct {

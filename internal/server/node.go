@@ -264,7 +264,7 @@ func (n *Node) createServices(cluster *config.Config, catchUpLimits catchup.Limi
 		return err
 	}
 	n.createExtentServices(cluster.Memory, logger)
-	n.createObjectLayer(cluster.InitialFormatVersion, logger)
+	n.createObjectLayer(cluster.InitialFormatVersion, int64(cluster.Memory.ObjectCache), logger)
 	services := local.Services{
 		Replicas: n.Replicas, Records: n.Records, Extents: n.Extents, Reconstructor: n.Reconstructor,
 		References: n.References, ExpireUploads: n.expireUploads, ResolveReceipts: n.Uploads.ResolveReceipts,

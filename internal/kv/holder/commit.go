@@ -25,6 +25,9 @@ import (
 // that names every disk tells them that no peer needs to copy the write.
 const maxMarkDelay = time.Second
 
+// A body above maxLocalBodySize probably belongs to a hot key, and its copies would saturate the holder's disk. A cold read restores it.
+const maxLocalBodySize = 128 << 10
+
 // commit writes one revision to all disks, answers its batch, and later marks the revision.
 type commit struct {
 	round        quorum.Round
@@ -105,7 +108,7 @@ func (c *commit) sendWrites(rows []record.Row) {
 		var backing []byte
 		c.shards, backing = k.holder.codec.Encode(data, dataShards)
 		defer buffer.Put(backing)
-		if k.holder.replicas.KeepsBody(k.key) {
+		if c.state.DataSize <= maxLocalBodySize && k.holder.replicas.KeepsBody(k.key) {
 			c.localBody = backing[:dataShards*len(c.shards[0])]
 		}
 	}

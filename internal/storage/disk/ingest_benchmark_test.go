@@ -2,6 +2,7 @@ package disk_test
 
 import (
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -14,9 +15,19 @@ import (
 	"skerry/internal/testutil/testdisk"
 )
 
-var benchmarkIngestRate = flag.Int("disk.rate", 40_000, "records per second that BenchmarkIngest offers")
+var (
+	benchmarkIngestRate  = flag.Int("disk.rate", 40_000, "records per second that BenchmarkIngest offers")
+	benchmarkStreamCount = flag.Int("disk.streams", 0, "sequences of ascending keys in BenchmarkIngest, as in a migration; 0 scatters the keys")
+)
 
-// BenchmarkIngest gives one disk its part of a bulk load of objects of 80 bytes with scattered keys: a write that
+func formatIngestedKey(index int) string {
+	if *benchmarkStreamCount == 0 {
+		return testdisk.FormatScatteredKey(index)
+	}
+	return fmt.Sprintf("ogenomes\x00index/%04d/%011d/part.bai", index%*benchmarkStreamCount, index)
+}
+
+// BenchmarkIngest gives one disk its part of a bulk load of objects of 80 bytes: a write that
 // awaits its commit, the lookup of a base reader for 9 of 16 keys, and a mark. Select the count with -benchtime=Nx.
 // Stored bytes are the records' log entries and the index, without garbage.
 func BenchmarkIngest(b *testing.B) {
@@ -28,7 +39,7 @@ func BenchmarkIngest(b *testing.B) {
 	for index := range b.N + markLag {
 		if index >= markLag {
 			retryWhileBusy(b, func() error {
-				return f.Mark(testdisk.FormatScatteredKey(index-markLag), formatRevision(index-markLag))
+				return f.Mark(formatIngestedKey(index-markLag), formatRevision(index-markLag))
 			})
 		}
 		if index >= b.N {
@@ -36,7 +47,7 @@ func BenchmarkIngest(b *testing.B) {
 		}
 		// A sleep of the runtime would last a millisecond, and form groups that the network does not.
 		sleepUntil(startTime.Add(time.Duration(index) * time.Second / time.Duration(*benchmarkIngestRate)))
-		key := testdisk.FormatScatteredKey(index)
+		key := formatIngestedKey(index)
 		_, _ = random.Read(header[:24]) // the ETag, and the low bytes of the time and the request
 		retryWhileBusy(b, func() error {
 			_, err := f.Put(key, revisioned.Record{Revision: formatRevision(index), Header: header}, shard, func(error) {})
@@ -51,7 +62,7 @@ func BenchmarkIngest(b *testing.B) {
 	count, stats := float64(b.N), f.Stats()
 	b.ReportMetric(count/time.Since(startTime).Seconds(), "records/s")
 	b.ReportMetric(float64(getProcessCPUTime(b)-startCPUTime)/count, "cpu-ns/op")
-	records, err := f.Get(testdisk.FormatScatteredKey(0))
+	records, err := f.Get(formatIngestedKey(0))
 	require.NoError(b, err)
 	storedBytes := float64(records[0].Location.Size) + float64(stats.IndexBytes)/count
 	b.ReportMetric(storedBytes, "stored-B/op")
