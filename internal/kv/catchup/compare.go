@@ -53,6 +53,7 @@ func readComparison(d *wire.Decoder) comparison {
 func (f *Follower) startComparison() {
 	if !f.comparison.isActive {
 		f.comparison = comparison{isActive: true, gaps: f.gaps, isInLogOrder: f.isBlank || f.listLocatedGaps() != 0, logPeer: f.set.Position}
+		f.logCopy.listedCount = 0
 		f.comparedBeforePass = f.counters.comparedCount.Load()
 	}
 }

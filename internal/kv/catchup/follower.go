@@ -64,9 +64,7 @@ type Follower struct {
 	lastSources sources
 	// gapStarts has the position at which the gap of each peer in gaps begins, or 0 if that is unknown.
 	gapStarts [diskset.MaxDiskCount]uint64
-	// failedLogPeers are those whose logs a copy in log order has abandoned.
-	failedLogPeers diskset.Mask
-	logReader      *logReader // nil unless a copy in log order is running
+	logCopy   logCopy
 	// nextDeletionKey is where copyDeletions continues.
 	nextDeletionKey string
 	held            *heldChanges
@@ -98,6 +96,9 @@ func (f *Follower) Run(ctx context.Context) error {
 	f.isBlank = f.isBlank || !found && !hasRecords
 	f.voter.SetBlank(f.isBlank)
 	f.counters.startedBlank.Store(f.isBlank)
+	if f.isBlank && f.comparison.logPosition > 0 {
+		f.logCopy = logCopy{listedCount: f.initialRecordCount, lastPageTime: f.startTime}
+	}
 
 	ctx, stop := context.WithCancelCause(fair.WithOwner(ctx, fair.CatchUp))
 	defer stop(nil)
@@ -118,6 +119,7 @@ func (f *Follower) Run(ctx context.Context) error {
 			return time.Until(f.nextPoll), err
 		},
 	}.Run(ctx)
+	_ = f.stopLogCopy() // ctx has ended, and the next incarnation repeats these copies.
 	return context.Cause(ctx)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"skerry/internal/base/fair"
 	"skerry/internal/base/wire"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/revisioned"
@@ -12,6 +13,7 @@ import (
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/voter"
 	"skerry/internal/storage/disk"
+	"skerry/internal/storage/tablestore"
 )
 
 // logPage is a decoded catchuppb.ScanLogReply.
@@ -45,10 +47,12 @@ func appendMarkedRecord(b []byte, marked disk.ShardRef) []byte {
 
 func (s *Source) handleScanLog(c voter.Call, body []byte) error {
 	request := &catchuppb.ScanLogRequest{}
-	if proto.Unmarshal(body, request) != nil {
+	if proto.Unmarshal(body, request) != nil || c.Sender < 0 {
 		return errcode.Malformed
 	}
-	scan := s.scanMarkedRecords
+	scan := func(ctx context.Context, request *catchuppb.ScanLogRequest) (*catchuppb.ScanLogReply, error) {
+		return s.scanMarkedRecords(ctx, c.Sender, request)
+	}
 	if request.ScanBytes == 0 {
 		scan = s.scanKeys
 	}
@@ -59,11 +63,45 @@ func (s *Source) handleScanLog(c voter.Call, body []byte) error {
 	return nil
 }
 
-func (s *Source) scanMarkedRecords(ctx context.Context, request *catchuppb.ScanLogRequest) (*catchuppb.ScanLogReply, error) {
-	records, nextPosition, isLast, err := s.store.ScanMarkedRecords(ctx, request.Position, int(min(request.ScanBytes, maxLogPageBytes)), disk.Heal)
-	reply := &catchuppb.ScanLogReply{NextPosition: nextPosition, IsLast: isLast}
+// scanMarkedRecords reads the following page of peer during the lookups of this one, so that the disk does not idle
+// between two requests. The lookups are never done ahead: they must follow the purge epoch of the reply.
+func (s *Source) scanMarkedRecords(ctx context.Context, peer int, request *catchuppb.ScanLogRequest) (*catchuppb.ScanLogReply, error) {
+	size := int(min(request.ScanBytes, maxLogPageBytes))
+	read := s.nextLogReads[peer].Swap(nil)
+	if read == nil || read.position != request.Position {
+		read = s.startLogRead(request.Position, size)
+	}
+	defer read.cancel()
+	defer context.AfterFunc(ctx, read.cancel)()
+	if <-read.done; read.err != nil {
+		return nil, read.err
+	}
+	if !read.page.IsLast {
+		s.nextLogReads[peer].Store(s.startLogRead(read.page.NextPosition, size))
+	}
+	records, err := s.store.SelectMarkedRecords(read.page)
+	reply := &catchuppb.ScanLogReply{NextPosition: read.page.NextPosition, IsLast: read.page.IsLast}
 	for _, marked := range records {
 		reply.MarkedRecords = appendMarkedRecord(reply.MarkedRecords, marked)
 	}
 	return reply, err
+}
+
+// logRead is the read of one page of the local log. page and err are valid once done is closed.
+type logRead struct {
+	position uint64
+	cancel   context.CancelFunc
+	done     chan struct{}
+	page     tablestore.LogPage
+	err      error
+}
+
+func (s *Source) startLogRead(position uint64, size int) *logRead {
+	ctx, cancel := context.WithCancel(fair.WithOwner(context.Background(), fair.CatchUp))
+	read := &logRead{position: position, cancel: cancel, done: make(chan struct{})}
+	s.workers.Go(func() {
+		defer close(read.done)
+		read.page, read.err = s.store.ReadLogPage(ctx, position, size, disk.Heal)
+	})
+	return read
 }

@@ -13,8 +13,7 @@ import (
 const (
 	// prefetchedLogPageCount keeps the peer's disk reading while this one waits for the pacer or polls.
 	prefetchedLogPageCount = 4
-	// A peer is abandoned after logAttemptCount failed or late reads of one page. One failure is
-	// tolerated, because the next peer's log must be read from its start.
+	// A reader ends after logAttemptCount failed or late reads of one page.
 	logAttemptCount = 2
 	logPageTimeout  = 3 * time.Second
 
@@ -40,7 +39,7 @@ func (f *Follower) startLogReader(ctx context.Context, peer int, position uint64
 	ctx, cancel := context.WithCancel(ctx)
 	reader := &logReader{peer: peer, pages: make(chan logPage, prefetchedLogPageCount), cancel: cancel}
 	// Each abandoned peer extends the timeout, so that a set whose disks are all slow keeps its log order.
-	timeout := logPageTimeout << f.failedLogPeers.Count()
+	timeout := logPageTimeout << f.logCopy.failedPeers.Count()
 	f.workers.Go(func() {
 		defer close(reader.pages)
 		request := &catchuppb.ScanLogRequest{Position: position, ScanBytes: firstLogPageBytes}

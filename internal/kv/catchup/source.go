@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"skerry/internal/base/worker"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
@@ -17,16 +18,20 @@ import (
 // Source tells the peers what one incarnation of a disk has stored, and exchanges DiskReports with them.
 type Source struct {
 	localDisk
-	layout *topology.Tracker
-	missed *MissedWrites
+	layout  *topology.Tracker
+	missed  *MissedWrites
+	workers *worker.Pool
+
+	// nextLogReads has, for each peer that copies in log order, the page that it will request next.
+	nextLogReads [diskset.MaxDiskCount]atomic.Pointer[logRead]
 
 	reports atomic.Pointer[DiskReports]
 	queries queryHistory
 }
 
 // NewSource returns the Source of the disk of v, which must store its revisions through missed.
-func NewSource(v *voter.Voter, missed *MissedWrites, layout *topology.Tracker) *Source {
-	return &Source{localDisk: newLocalDisk(v), layout: layout, missed: missed}
+func NewSource(v *voter.Voter, missed *MissedWrites, layout *topology.Tracker, workers *worker.Pool) *Source {
+	return &Source{localDisk: newLocalDisk(v), layout: layout, missed: missed, workers: workers}
 }
 
 // ListHandlers returns the methods that a Source serves. A handler either returns an error or is responsible for the reply.

@@ -15,34 +15,43 @@ const (
 	// maxInlineEntrySize covers an entry with the body of the largest inline object.
 	maxInlineEntrySize    = 136 << 10
 	maxScannedRecordCount = 8192
-	// ScanMarkedRecords looks up its entries in chunks of lookupChunkSize, lookupConcurrency at a time.
+	// SelectMarkedRecords looks up its entries in chunks of lookupChunkSize, lookupConcurrency at a time.
 	lookupChunkSize   = 64
 	lookupConcurrency = 4
 )
 
-// ScanMarkedRecords returns the marked records in about size bytes of the log, in order from a position
-// (0, next of an earlier call, or one of the change log). It omits obsolete entries, so a page may be empty before done.
-// It handles damaged entries as ScanLog does.
-func (s *Store) ScanMarkedRecords(ctx context.Context, from uint64, size int, priority scheduler.Class) (marked []ShardRef, next uint64, done bool, err error) {
-	var entries []ShardRef
+// LogPage is the result of ReadLogPage.
+type LogPage struct {
+	// entries have only a key and a location.
+	entries      []ShardRef
+	NextPosition uint64
+	IsLast       bool
+}
+
+// ReadLogPage lists the record entries in about size bytes of the log, from a position (0, an earlier NextPosition,
+// or one of the change log). It looks nothing up, and handles damaged entries as ScanLog does.
+func (s *Store) ReadLogPage(ctx context.Context, from uint64, size int, priority scheduler.Class) (page LogPage, err error) {
 	// A hard disk serves one long read in larger turns than several short ones. The scan ends a little
 	// before the window, so that its last entry needs no further read.
 	reader := s.log.NewReader(ctx, priority)
 	reader.WindowSize = size
-	next, done, err = s.visitLogEntries(reader, from, size-min(size/4, maxInlineEntrySize), func(e *log.Entry) bool {
+	page.NextPosition, page.IsLast, err = s.visitLogEntries(reader, from, size-min(size/4, maxInlineEntrySize), func(e *log.Entry) bool {
 		if e.Table == log.RecordTable && e.Kind.HasRecord() {
-			entries = append(entries, ShardRef{Key: e.Key, Record: revisioned.Record{Location: e.Location}})
+			page.entries = append(page.entries, ShardRef{Key: e.Key, Record: revisioned.Record{Location: e.Location}})
 		}
-		return len(entries) < maxScannedRecordCount
+		return len(page.entries) < maxScannedRecordCount
 	})
-	if err != nil {
-		return nil, from, false, err
-	}
+	return page, err
+}
+
+// SelectMarkedRecords returns the records of page that are current and marked now, in log order.
+func (s *Store) SelectMarkedRecords(page LogPage) (marked []ShardRef, err error) {
+	entries := slices.Clone(page.entries)
 	chunks := slices.Collect(slices.Chunk(entries, lookupChunkSize))
 	errs := make([]error, len(chunks))
 	worker.RunConcurrently(chunks, lookupConcurrency, func(index int, chunk []ShardRef) { errs[index] = s.loadCurrentRecords(chunk) })
 	marked = slices.DeleteFunc(entries, func(entry ShardRef) bool { return entry.Record.Flags&revisioned.Marked == 0 })
-	return marked, next, done, errors.Join(errs...)
+	return marked, errors.Join(errs...)
 }
 
 // loadCurrentRecords completes each Record whose location holds the oldest revision of its key. Only that can be marked.

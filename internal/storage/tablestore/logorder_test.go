@@ -10,7 +10,7 @@ import (
 	"skerry/internal/testutil/testdisk"
 )
 
-func TestScanMarkedRecords(t *testing.T) {
+func TestSelectMarkedRecords(t *testing.T) {
 	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
 		f.PutKeys(4, 1)
 		require.NoError(t, f.PutKey(0, 2))
@@ -22,12 +22,14 @@ func TestScanMarkedRecords(t *testing.T) {
 
 		var actual []revisioned.Change
 		for position, isDone := uint64(0), false; !isDone; {
-			marked, next, done, err := f.ScanMarkedRecords(t.Context(), position, 3000, disk.Heal)
+			page, err := f.ReadLogPage(t.Context(), position, 3000, disk.Heal)
+			require.NoError(t, err)
+			marked, err := f.SelectMarkedRecords(page)
 			require.NoError(t, err)
 			for _, entry := range marked {
 				actual = append(actual, revisioned.Change{Key: entry.Key, Revision: entry.Record.Revision})
 			}
-			position, isDone = next, done
+			position, isDone = page.NextPosition, page.IsLast
 		}
 		describe := func(index int, token uint64) revisioned.Change {
 			return revisioned.Change{Key: testdisk.FormatKey(index), Revision: revisioned.Revision{Token: token}}

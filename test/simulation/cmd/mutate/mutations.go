@@ -78,9 +78,9 @@ var mutations = []mutation{
 		original: "nextKey = reply.nextKey", replacement: "_ = nextKey", test: "../test/healing:TestComparisonCopiesMoreKeysThanOneReplyHolds",
 	},
 	{
-		name: "bulk-copy-of-marked-revisions", directory: "storage/tablestore", function: "ScanMarkedRecords",
+		name: "bulk-copy-of-marked-revisions", directory: "storage/tablestore", function: "SelectMarkedRecords",
 		original: "entry.Record.Flags&revisioned.Marked == 0", replacement: "entry.Record.Revision.IsZero()",
-		test: "storage/tablestore:TestScanMarkedRecords",
+		test: "storage/tablestore:TestSelectMarkedRecords",
 	},
 	{
 		name: "bulk-copy-refuses-unmarked-revisions", directory: "kv/catchup", function: "decodeLogPage",
