@@ -27,7 +27,7 @@ const catchUpServerCount = 8
 
 func runWithLowCatchUpLimits(t *testing.T, test func(*fixture)) {
 	configure := func(options *server.NodeOptions) {
-		options.CatchUpLimits = catchup.Limits{MissedWriteCount: 64, ChangePageSize: 32, DigestPageSize: 2048}
+		options.CatchUpLimits = catchup.Limits{MissedWriteCount: 64, ChangePageSize: 32, DigestPageSize: 2048, MinWindowKeyCount: 500}
 		options.Store.SegmentSize = 1 << 20
 	}
 	runSimulation(t, testnode.Options{ServerCount: catchUpServerCount, Configure: configure}, func(f *fixture) {

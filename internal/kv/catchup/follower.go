@@ -85,6 +85,7 @@ func NewFollower(copier *Copier, source *Source, dropper Dropper, workers *worke
 
 // Run returns when ctx ends or the incarnation has to be replaced.
 func (f *Follower) Run(ctx context.Context) error {
+	defer f.source.stopListings()
 	f.startTime = time.Now()
 	f.initialRecordCount = f.store.Stats().RecordCount
 	found, err := voter.LoadState(f.store, catchUpStateName, f.decode)

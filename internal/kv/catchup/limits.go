@@ -13,6 +13,8 @@ type Limits struct {
 	RangeKeyCount int
 	// DigestPageSize bounds the keys of one round of a comparison. It is a multiple of DigestsPerCopy.
 	DigestPageSize int
+	// MinWindowKeyCount is the least number of keys that one scan of the index lists for a copy in log order.
+	MinWindowKeyCount int
 }
 
 func (l Limits) applyDefaults() Limits {
@@ -20,5 +22,6 @@ func (l Limits) applyDefaults() Limits {
 	l.ChangePageSize = cmp.Or(l.ChangePageSize, 1024)
 	l.RangeKeyCount = cmp.Or(l.RangeKeyCount, 32)
 	l.DigestPageSize = cmp.Or(l.DigestPageSize, maxDigestPageSize)
+	l.MinWindowKeyCount = cmp.Or(l.MinWindowKeyCount, 1<<15)
 	return l
 }

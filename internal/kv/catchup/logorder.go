@@ -54,16 +54,20 @@ func (f *Follower) listUsableLogPeers() diskset.Mask {
 	return usable
 }
 
-// restartInNextLog moves the pass to the next peer among usable, or ends its copy in log order if there is none.
-func (f *Follower) restartInNextLog(usable diskset.Mask) {
+// restartInOtherLog moves the pass to a peer among usable, or ends its copy in log order if there is none.
+func (f *Follower) restartInOtherLog(usable diskset.Mask) {
 	pass := &f.comparison
-	pass.isInLogOrder = usable != 0
-	for usable != 0 && !usable.Has(pass.logPeer) {
+	if pass.isInLogOrder = usable != 0; usable == 0 {
+		return
+	}
+	// The disks of one server choose different peers, since a listing occupies more than a core.
+	pass.logPeer = (f.set.Position + 1 + f.set.Index) % f.set.DiskCount
+	for !usable.Has(pass.logPeer) {
 		pass.logPeer = (pass.logPeer + 1) % f.set.DiskCount
-		pass.logPosition = 0
-		if !f.isBlank {
-			pass.logPosition = f.gapStarts[pass.logPeer]
-		}
+	}
+	pass.logPosition = 0
+	if !f.isBlank {
+		pass.logPosition = f.gapStarts[pass.logPeer]
 	}
 	f.logCopy.listedCount = 0
 }
@@ -88,7 +92,7 @@ func (f *Follower) copyInLogOrder(ctx context.Context) error {
 		if f.mayAwaitLogPeer() {
 			clock.Sleep(ctx, maxRetryDelay)
 		} else {
-			f.restartInNextLog(usable)
+			f.restartInOtherLog(usable)
 		}
 		return nil
 	}
@@ -182,5 +186,5 @@ func (f *Follower) startMarkedCopies(ctx context.Context, copier *pacedCopier, p
 	found := f.lastSources
 	found.purgeEpoch = page.purgeEpoch
 	f.source.missed.beginUnreportedCopies()
-	copier.startBulkCopies(ctx, lacking, &found, f.comparison.logPeer)
+	copier.startBulkCopies(ctx, lacking, &found)
 }

@@ -5,7 +5,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"skerry/internal/base/fair"
 	"skerry/internal/base/wire"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/revisioned"
@@ -13,7 +12,6 @@ import (
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/voter"
 	"skerry/internal/storage/disk"
-	"skerry/internal/storage/tablestore"
 )
 
 // logPage is a decoded catchuppb.ScanLogReply.
@@ -63,45 +61,16 @@ func (s *Source) handleScanLog(c voter.Call, body []byte) error {
 	return nil
 }
 
-// scanMarkedRecords reads the following page of peer during the lookups of this one, so that the disk does not idle
-// between two requests. The lookups are never done ahead: they must follow the purge epoch of the reply.
+// scanMarkedRecords looks the listed keys up again, because their records must follow the purge epoch of the reply.
 func (s *Source) scanMarkedRecords(ctx context.Context, peer int, request *catchuppb.ScanLogRequest) (*catchuppb.ScanLogReply, error) {
-	size := int(min(request.ScanBytes, maxLogPageBytes))
-	read := s.nextLogReads[peer].Swap(nil)
-	if read == nil || read.position != request.Position {
-		read = s.startLogRead(request.Position, size)
+	keys, nextPosition, isLast, err := s.listings[peer].readPage(ctx, request.Position, min(request.ScanBytes, maxLogPageBytes))
+	if err != nil {
+		return nil, err
 	}
-	defer read.cancel()
-	defer context.AfterFunc(ctx, read.cancel)()
-	if <-read.done; read.err != nil {
-		return nil, read.err
-	}
-	if !read.page.IsLast {
-		s.nextLogReads[peer].Store(s.startLogRead(read.page.NextPosition, size))
-	}
-	records, err := s.store.SelectMarkedRecords(read.page)
-	reply := &catchuppb.ScanLogReply{NextPosition: read.page.NextPosition, IsLast: read.page.IsLast}
+	records, err := s.store.GetMarkedRecords(keys)
+	reply := &catchuppb.ScanLogReply{NextPosition: nextPosition, IsLast: isLast}
 	for _, marked := range records {
 		reply.MarkedRecords = appendMarkedRecord(reply.MarkedRecords, marked)
 	}
 	return reply, err
-}
-
-// logRead is the read of one page of the local log. page and err are valid once done is closed.
-type logRead struct {
-	position uint64
-	cancel   context.CancelFunc
-	done     chan struct{}
-	page     tablestore.LogPage
-	err      error
-}
-
-func (s *Source) startLogRead(position uint64, size int) *logRead {
-	ctx, cancel := context.WithCancel(fair.WithOwner(context.Background(), fair.CatchUp))
-	read := &logRead{position: position, cancel: cancel, done: make(chan struct{})}
-	s.workers.Go(func() {
-		defer close(read.done)
-		read.page, read.err = s.store.ReadLogPage(ctx, position, size, disk.Heal)
-	})
-	return read
 }

@@ -67,12 +67,12 @@ func (p *pacedCopier) startCopies(ctx context.Context, keys []string, skippedCou
 }
 
 // startBulkCopies is startCopies for Copier.copyMarkedRevisions.
-func (p *pacedCopier) startBulkCopies(ctx context.Context, keys []*message.ScannedKey, found *sources, logPeer int) {
+func (p *pacedCopier) startBulkCopies(ctx context.Context, keys []*message.ScannedKey, found *sources) {
 	c := p.copier
 	for len(keys) > 0 {
 		batch := keys[:c.pacer.AdmitBulkRecords(ctx, c.set.Index, len(keys))]
 		keys = keys[len(batch):]
-		p.copies.Go(func() error { return c.copyMarkedRevisions(ctx, batch, found, logPeer) })
+		p.copies.Go(func() error { return c.copyMarkedRevisions(ctx, batch, found) })
 	}
 }
 

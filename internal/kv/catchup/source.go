@@ -18,12 +18,10 @@ import (
 // Source tells the peers what one incarnation of a disk has stored, and exchanges DiskReports with them.
 type Source struct {
 	localDisk
-	layout  *topology.Tracker
-	missed  *MissedWrites
-	workers *worker.Pool
-
-	// nextLogReads has, for each peer that copies in log order, the page that it will request next.
-	nextLogReads [diskset.MaxDiskCount]atomic.Pointer[logRead]
+	layout *topology.Tracker
+	missed *MissedWrites
+	// listings are indexed by the position of the peer.
+	listings [diskset.MaxDiskCount]logListing
 
 	reports atomic.Pointer[DiskReports]
 	queries queryHistory
@@ -31,7 +29,18 @@ type Source struct {
 
 // NewSource returns the Source of the disk of v, which must store its revisions through missed.
 func NewSource(v *voter.Voter, missed *MissedWrites, layout *topology.Tracker, workers *worker.Pool) *Source {
-	return &Source{localDisk: newLocalDisk(v), layout: layout, missed: missed, workers: workers}
+	s := &Source{localDisk: newLocalDisk(v), layout: layout, missed: missed}
+	for peer := range s.listings {
+		s.listings[peer] = logListing{store: s.store, workers: workers, limits: missed.limits}
+	}
+	return s
+}
+
+// stopListings ends the scans that run ahead of the peers' requests.
+func (s *Source) stopListings() {
+	for peer := range s.listings {
+		s.listings[peer].reset()
+	}
 }
 
 // ListHandlers returns the methods that a Source serves. A handler either returns an error or is responsible for the reply.

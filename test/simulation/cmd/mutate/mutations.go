@@ -78,9 +78,9 @@ var mutations = []mutation{
 		original: "nextKey = reply.nextKey", replacement: "_ = nextKey", test: "../test/healing:TestComparisonCopiesMoreKeysThanOneReplyHolds",
 	},
 	{
-		name: "bulk-copy-of-marked-revisions", directory: "storage/tablestore", function: "SelectMarkedRecords",
+		name: "bulk-copy-of-marked-revisions", directory: "storage/tablestore", function: "GetMarkedRecords",
 		original: "entry.Record.Flags&revisioned.Marked == 0", replacement: "entry.Record.Revision.IsZero()",
-		test: "storage/tablestore:TestSelectMarkedRecords",
+		test: "storage/tablestore:TestListInLogOrder",
 	},
 	{
 		name: "bulk-copy-refuses-unmarked-revisions", directory: "kv/catchup", function: "decodeLogPage",
