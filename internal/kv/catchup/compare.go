@@ -87,7 +87,7 @@ func (c *Copier) comparePage(ctx context.Context, startAt string, pass *keyOrder
 	keyLimit, isPaced := comparePageSize, pass != nil
 	if c.mayLackDigests() {
 		if isPaced {
-			keyLimit = c.AdmitScan(ctx)
+			keyLimit = c.admitScan(ctx)
 		}
 		return c.compareListings(ctx, startAt, keyLimit)
 	}

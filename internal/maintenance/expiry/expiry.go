@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/base/fair"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/storage/disk"
@@ -107,7 +108,7 @@ func NewScheduler(options Options) *Scheduler {
 
 // Start begins the periodic passes.
 func (s *Scheduler) Start() {
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(fair.WithOwner(context.Background(), fair.Expiry))
 	s.cancel = cancel
 	s.running.Go(func() { s.run(ctx) })
 }
@@ -206,13 +207,12 @@ func computePassDelay(worked time.Duration, jobCount int, startTime, now time.Ti
 
 // advanceJob processes one page and schedules the next.
 func (s *Scheduler) advanceJob(ctx context.Context, j *job) {
-	started := time.Now()
+	step := s.options.Pacer.BeginStep(ctx, j.set)
 	err := s.expirePage(ctx, j)
-	worked := time.Since(started)
 	var delay time.Duration
 	if err == nil {
-		j.worked += worked
-		s.options.Pacer.Throttle(ctx, j.set, worked)
+		j.worked += step.MeasureCost()
+		step.Throttle()
 	} else {
 		s.reportFailure(ctx, fmt.Errorf("bucket %q in set=%d: %w", j.bucket, j.set, err))
 		j.failures.addFailure(fmt.Errorf("set=%d: %w", j.set, err))

@@ -28,7 +28,7 @@ const (
 	// scanPageSize is the number of shards after which a page of the scan
 	// ends at the next object.
 	scanPageSize = 512
-	// scanPauseFactor limits the scan to 0.5% of the time.
+	// scanPauseFactor limits the scan to 0.5% of a disk's time.
 	scanPauseFactor = 200
 	// scanInterval is the pause between two scans, and the longest within one.
 	scanInterval = 2 * time.Minute
@@ -115,7 +115,7 @@ func (f *Finder) RunChangesStep(ctx context.Context) (time.Duration, error) {
 	var garbage []*candidate
 	defer func() { f.collector.addCandidates(ctx, garbage) }()
 	for names := range slices.Chunk(f.takeChangedNames(), maxBatchObjects) {
-		startTime := time.Now()
+		step := f.BeginStep(ctx)
 		shards := ownedShards{}
 		for _, name := range names {
 			if err := f.listOwnedShards(name, shards); err != nil {
@@ -123,7 +123,7 @@ func (f *Finder) RunChangesStep(ctx context.Context) (time.Duration, error) {
 			}
 		}
 		garbage = append(garbage, f.findGarbage(ctx, shards)...)
-		f.ThrottleSince(ctx, startTime)
+		step.Throttle()
 		if len(garbage) >= maxBatchExtents {
 			f.collector.addCandidates(ctx, garbage)
 			garbage = nil
@@ -161,14 +161,14 @@ func (f *Finder) RunScanStep(ctx context.Context) (time.Duration, error) {
 	var garbage []*candidate
 	var delay time.Duration
 	err := f.scan.VisitPage(ctx, func(startParent string) (string, error) {
-		startTime := time.Now()
+		step := f.BeginStep(ctx)
 		shards, nextParent, err := f.listShardPage(startParent, scanPageSize)
 		if err != nil {
 			return "", err
 		}
 		maps.DeleteFunc(shards, f.matchesPartCount)
 		garbage = f.findGarbage(ctx, shards)
-		delay = min(scanPauseFactor*time.Since(startTime), scanInterval)
+		delay = min(scanPauseFactor*step.MeasureCost(), scanInterval)
 		return nextParent, nil
 	})
 	f.collector.addCandidates(ctx, garbage)

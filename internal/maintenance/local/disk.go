@@ -67,10 +67,8 @@ func NewDisk(services Services, store *disk.Store) *Disk {
 // IsVoting reports whether the disk has caught up with the records of its set.
 func (d *Disk) IsVoting() bool { return d.Replicas.Status(d.Set.Index).Voting }
 
-// ThrottleSince pauses in proportion to the work that began at startTime.
-func (d *Disk) ThrottleSince(ctx context.Context, startTime time.Time) {
-	d.Pacer.Throttle(ctx, d.Set.Index, time.Since(startTime))
-}
+// BeginStep starts a step of the task that owns ctx.
+func (d *Disk) BeginStep(ctx context.Context) pace.Step { return d.Pacer.BeginStep(ctx, d.Set.Index) }
 
 // MakeKey returns the key of a record in the disk's set.
 func (d *Disk) MakeKey(name string) record.Key { return record.Key{Set: d.Set.Index, Name: name} }

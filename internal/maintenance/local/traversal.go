@@ -3,7 +3,6 @@ package local
 import (
 	"context"
 	"strings"
-	"time"
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format/revisioned"
@@ -32,9 +31,9 @@ func (t *Traversal) GetNextName() string { return t.nextName }
 // VisitPage calls visit for the next page. That returns the start of the following one, or "" after the
 // last. An error repeats the page, so visit must skip an item that fails, and leave it to the next pass.
 func (t *Traversal) VisitPage(ctx context.Context, visit func(startName string) (nextName string, err error)) error {
-	startTime := time.Now()
+	step := t.disk.BeginStep(ctx)
 	nextName, err := visit(t.nextName)
-	t.disk.ThrottleSince(ctx, startTime)
+	step.Throttle()
 	if err != nil || nextName == t.nextName {
 		return err
 	}

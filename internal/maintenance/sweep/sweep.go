@@ -113,6 +113,9 @@ func (s *Sweeper) RunScheduledStep(ctx context.Context) (time.Duration, error) {
 			next.logEnd = s.Store.Head().Position
 		})
 	}
+	// A late pass has used half of the cycle's margin. A rebuild in the set still comes first.
+	lateAfter := dueAfter + time.Duration(float64(s.cycle)*(1-scheduledFraction)/2)
+	current.pass.isLate = time.Since(current.startTime) > lateAfter && s.FindLostDisks() == 0
 	for {
 		if err := s.advancePass(ctx, &current.pass); err != nil {
 			return 0, err

@@ -73,11 +73,11 @@ func (t *Transcoder) RunStep(ctx context.Context) (time.Duration, error) {
 		return idleInterval, nil
 	}
 	ctx = fair.WithOwner(ctx, fair.Move)
-	startTime := time.Now()
+	step := t.BeginStep(ctx)
 	limits := local.PageLimits{MaxScannedCount: pageSize, MaxSelectedCount: local.ExtentMapBatchSize}
 	names, nextName, err := local.ScanRecordPage(t.Store, t.scan.GetNextName(), limits, t.isCandidate)
 	extentMaps := t.ReadExtentMaps(ctx, names)
-	t.ThrottleSince(ctx, startTime)
+	step.Throttle()
 	if err != nil {
 		return 0, err
 	}
@@ -91,7 +91,7 @@ func (t *Transcoder) RunStep(ctx context.Context) (time.Duration, error) {
 				return 0, ctx.Err()
 			}
 		}
-		err := t.References.TranscodeObject(ctx, name, t.newCopyThrottle())
+		err := t.References.TranscodeObject(ctx, name, t.newCopyThrottle(ctx))
 		if ctx.Err() != nil {
 			return 0, ctx.Err()
 		}
@@ -165,17 +165,10 @@ func (t *Transcoder) hasSpaceFor(size int64) bool {
 	return hasSpace(stats.CapacityBytes, stats.FreeBytes) && !slices.ContainsFunc(t.Replicas.ListDiskReports(t.Set.Index), isShort)
 }
 
-func (t *Transcoder) newCopyThrottle() reference.AdmitCopy {
-	resumedAt := time.Now()
+func (t *Transcoder) newCopyThrottle(ctx context.Context) reference.AdmitCopy {
+	step := t.BeginStep(ctx)
 	return func(ctx context.Context, _ int64) {
-		t.throttleSince(ctx, resumedAt)
-		resumedAt = time.Now()
+		step.ThrottleToShare(func() float64 { return t.Pacer.DutyCycle(t.Set.Index) * min(1, copiesPerSet/float64(t.Set.DiskCount)) })
+		step = t.BeginStep(ctx)
 	}
-}
-
-// throttleSince pauses in proportion to the work that began at startTime.
-func (t *Transcoder) throttleSince(ctx context.Context, startTime time.Time) {
-	t.Pacer.ThrottleToShare(ctx, time.Since(startTime), func() float64 {
-		return t.Pacer.DutyCycle(t.Set.Index) * min(1, copiesPerSet/float64(t.Set.DiskCount))
-	})
 }

@@ -162,6 +162,9 @@ func (s *Scheduler) releaseSlot(held *slot) {
 	s.countRunningLocked(held.class, -1)
 	s.classes[held.class].recordCall(held, diskTime, now)
 	s.load.recordCall(held.class, diskTime, now)
+	if held.owner < fair.TaskCount {
+		s.taskDiskTimes[held.owner].Add(int64(diskTime))
+	}
 	s.judgeCallLocked(held, diskTime, now)
 	s.dispatchLocked(now)
 }

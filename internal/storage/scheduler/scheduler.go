@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"skerry/internal/base/fair"
 )
 
 // Class is a kind of I/O.
@@ -46,6 +48,8 @@ const (
 // Scheduler is safe for concurrent use. The zero value is ready, and assumes flash.
 type Scheduler struct {
 	isRotating atomic.Bool
+	// taskDiskTimes holds nanoseconds.
+	taskDiskTimes [fair.TaskCount]atomic.Int64
 
 	mutex        sync.Mutex
 	stopCause    error
