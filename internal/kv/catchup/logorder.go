@@ -19,9 +19,7 @@ import (
 const (
 	// logStepDuration is how long the next poll waits. The pacer ignores the disks' reports once they are 5 s old.
 	logStepDuration = 2 * time.Second
-	// Another peer's log must be read from its start, at about logRereadRate records a second. A copy waits that
-	// long for a peer that has failed, but at most maxLogPeerWait, which exceeds a reboot.
-	logRereadRate  = 10_000
+	// maxLogPeerWait exceeds a reboot.
 	maxLogPeerWait = 15 * time.Minute
 )
 
@@ -39,9 +37,9 @@ type logCopy struct {
 	runningEnd uint64
 }
 
-// mayAwaitLogPeer reports whether the pass's peer has been failing for less time than a restart in another log would cost.
+// mayAwaitLogPeer reports whether the pass's peer has been failing for less time than a restart at the beginning of another log would cost.
 func (f *Follower) mayAwaitLogPeer() bool {
-	rereadTime := time.Duration(f.logCopy.listedCount) * (time.Second / logRereadRate)
+	rereadTime := time.Duration(f.logCopy.listedCount) * f.copier.limits.LogRereadTime
 	return !f.copier.isUrgent.Load() && time.Since(f.logCopy.lastPageTime) < min(rereadTime, maxLogPeerWait)
 }
 

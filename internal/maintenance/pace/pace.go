@@ -108,15 +108,15 @@ func (p *Pacer) WaitForCalibration(ctx context.Context, dutyCycle float64) {
 
 // Throttle pauses a worker of set whose last batch took worked, all of which counts, or until ctx ends.
 func (p *Pacer) Throttle(ctx context.Context, set int, worked time.Duration) {
-	p.pauseWorker(ctx, worked, worked, func() float64 { return p.DutyCycle(set) })
+	p.pauseWorker(ctx, worked, func() time.Duration { return worked }, func() float64 { return p.DutyCycle(set) })
 }
 
-// pauseWorker sleeps until cost is the duty cycle's share of the pause and the elapsed time before it.
-func (p *Pacer) pauseWorker(ctx context.Context, elapsed, cost time.Duration, getDutyCycle func() float64) {
+// pauseWorker sleeps until the cost is the duty cycle's share of the pause and the elapsed time before it.
+func (p *Pacer) pauseWorker(ctx context.Context, elapsed time.Duration, getCost func() time.Duration, getDutyCycle func() float64) {
 	startTime := time.Now()
 	p.recordWork(elapsed)
 	for {
-		pause := min(maxPause, time.Duration(float64(cost)/getDutyCycle())-elapsed)
+		pause := min(maxPause, time.Duration(float64(getCost())/getDutyCycle())-elapsed)
 		remaining := pause - time.Since(startTime)
 		if remaining <= 0 || !clock.Sleep(ctx, min(remaining, controlInterval)) {
 			return
