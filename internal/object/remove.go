@@ -42,7 +42,7 @@ func (s *Store) removeEntries(ctx context.Context, write *client.ClientWrite, bu
 		}
 	}
 	var outcomes []record.RemovalOutcome
-	if entries[0].Condition == (Condition{}) {
+	if !entries[0].needsRead() {
 		outcomes, err = s.RemoveVersions(ctx, write, bucket, entries[0].Key, removals)
 	} else {
 		outcomes, err = s.removeIfMatching(ctx, write, bucket, entries[0])
@@ -56,11 +56,19 @@ func (s *Store) removeEntries(ctx context.Context, write *client.ClientWrite, bu
 	return nil
 }
 
+func (e *DeleteEntry) needsRead() bool { return e.Condition != (Condition{}) || e.DataDenial != nil }
+
 // removeIfMatching evaluates the condition of entry against the version that it names.
 func (s *Store) removeIfMatching(ctx context.Context, write *client.ClientWrite, bucket string, entry *DeleteEntry) (outcomes []record.RemovalOutcome, err error) {
 	err = recordio.RetryOnConflict(ctx, func() error {
 		stored, err := s.getObject(ctx, bucket, entry.Key, entry.VersionID, false)
-		if err != nil && !errors.Is(err, s3error.ErrDeleteMarker) {
+		switch {
+		case errors.Is(err, s3error.ErrNoSuchVersion) && entry.Condition == (Condition{}):
+			outcomes = []record.RemovalOutcome{record.NotRemoved}
+			return nil
+		case err == nil && entry.DataDenial != nil:
+			return entry.DataDenial
+		case err != nil && !errors.Is(err, s3error.ErrDeleteMarker):
 			return err
 		}
 		condition := record.Condition{IfMatch: codec.UnquoteETag(entry.Condition.IfMatch), IfNoneMatch: codec.UnquoteETag(entry.Condition.IfNoneMatch)}
@@ -93,7 +101,7 @@ func groupRemovals(bucket string, entries []DeleteEntry) *removalGroups {
 	leaderOfKey := map[string]int{}
 	for index := range entries {
 		entry := &entries[index]
-		if _, err := parseVersionID(bucket, entry.Key, entry.VersionID); err != nil || entry.VersionID == "" || entry.Condition != (Condition{}) {
+		if _, err := parseVersionID(bucket, entry.Key, entry.VersionID); err != nil || entry.VersionID == "" || entry.needsRead() {
 			continue
 		}
 		if leader, hasLeader := leaderOfKey[entry.Key]; hasLeader {

@@ -80,6 +80,8 @@ type DeleteEntry struct {
 	// VersionID, unless it is empty, names a version to remove for good.
 	VersionID string
 	Condition Condition
+	// DataDenial, if set, is the error for a VersionID that names an object instead of a delete marker.
+	DataDenial error
 	// Deleted is set by Store.DeleteObjects.
 	Deleted Deletion
 }
@@ -89,9 +91,6 @@ type Deletion struct {
 	VersionID      string
 	IsDeleteMarker bool
 }
-
-// RequireRevision returns the condition that the key still has the VersionSummary.Revision of its latest version.
-func RequireRevision(revision revisioned.Revision) Condition { return Condition{ifRevision: revision} }
 
 // CopySource names the object that a copy reads.
 type CopySource struct {

@@ -59,13 +59,16 @@ func (n *Node) observeExpiry(deletion object.LifecycleDeletion) {
 	status := http.StatusServiceUnavailable
 	if !deletion.IsUncertain {
 		status = http.StatusNoContent
-		n.Metrics.ObserveLifecycleDeletion()
+		n.Metrics.ObserveLifecycleDeletions(max(1, len(deletion.RemovedVersionIDs)))
 	}
 	operation := "LifecycleDeleteObject"
 	if deletion.Kind == recordname.KindUpload {
 		operation = "LifecycleAbortUpload"
+	} else if deletion.RemovedVersionIDs != nil {
+		operation = "LifecycleDeleteVersions"
 	}
 	n.Audit.RecordServerAction(&audit.Entry{
 		Operation: operation, Bucket: deletion.Bucket, Key: deletion.Key, UploadID: deletion.UploadID, Rule: deletion.RuleID, Status: status,
+		VersionID: deletion.MarkerVersionID, IsDeleteMarker: deletion.MarkerVersionID != "", RemovedVersionIDs: deletion.RemovedVersionIDs,
 	})
 }

@@ -57,6 +57,8 @@ var errorCodes = [...]struct {
 	{s3error.ErrPreconditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"},
 	{s3error.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"},
 	{s3error.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"},
+	{s3error.ErrNoSuchVersion, http.StatusNotFound, "NoSuchVersion"},
+	{s3error.ErrDeleteMarker, http.StatusMethodNotAllowed, "MethodNotAllowed"},
 	{s3error.ErrNotModified, http.StatusPreconditionFailed, "PreconditionFailed"}, // of a copy source
 	{s3error.ErrInvalidRange, http.StatusRequestedRangeNotSatisfiable, "InvalidRange"},
 	{s3error.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},

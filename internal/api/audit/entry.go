@@ -47,13 +47,19 @@ type Entry struct {
 	Range     string `json:"range,omitempty"`
 	UploadID  string `json:"upload_id,omitempty"`
 	Part      string `json:"part,omitempty"`
+	// VersionID names the version that was read, written or removed, or the delete marker that was added.
+	VersionID       string `json:"version_id,omitempty"`
+	IsDeleteMarker  bool   `json:"delete_marker,omitempty"`
+	SourceVersionID string `json:"source_version_id,omitempty"`
+	// RemovedVersionIDs has the versions of Key that a DeleteObject request or a lifecycle rule has removed for good, or tried to.
+	RemovedVersionIDs []string `json:"removed_version_ids,omitempty"`
 	// These have the percent-encoded form of a Key, Prefix or Source that is not UTF-8.
 	EncodedKey    string `json:"encoded_key,omitempty"`
 	EncodedPrefix string `json:"encoded_prefix,omitempty"`
 	EncodedSource string `json:"encoded_source,omitempty"`
 	// Rule is the ID of the lifecycle rule that caused a deletion.
 	Rule string `json:"rule,omitempty"`
-	// Parameters is the body of an admin command, or the query string of an admin query.
+	// Parameters is the body of an admin command, the query string of an admin query, or the Status of PutBucketVersioning.
 	Parameters string `json:"parameters,omitempty"`
 
 	Status        int        `json:"status"`
@@ -68,8 +74,13 @@ type Entry struct {
 
 // Deletion is the result for one key of a DeleteObjects request.
 type Deletion struct {
-	Key   string `json:"key"`
-	Error string `json:"error,omitempty"`
+	Key string `json:"key"`
+	// VersionID names the delete marker that was added.
+	VersionID string `json:"version_id,omitempty"`
+	// RemovedVersionID is the version that the request has named.
+	RemovedVersionID string `json:"removed_version_id,omitempty"`
+	IsDeleteMarker   bool   `json:"delete_marker,omitempty"`
+	Error            string `json:"error,omitempty"`
 }
 
 // SetAuthenticatedKey records that the client has proved to hold key.
@@ -115,11 +126,12 @@ func (e *Entry) limitClientText() {
 	if !e.IsAuthenticated {
 		e.AccessKey = RedactUnverifiedKey(e.AccessKey)
 	}
-	for _, field := range [...]*string{&e.Operation, &e.Bucket, &e.Key, &e.Prefix, &e.Source, &e.Range, &e.UploadID, &e.Part} {
+	for _, field := range [...]*string{&e.Operation, &e.Bucket, &e.Key, &e.Prefix, &e.Source, &e.Range, &e.UploadID, &e.Part, &e.VersionID, &e.SourceVersionID} {
 		*field = truncateText(*field)
 	}
 	for index, deletion := range e.Deletions {
 		e.Deletions[index].Key = truncateText(deletion.Key)
+		e.Deletions[index].RemovedVersionID = truncateText(deletion.RemovedVersionID)
 	}
 	if !e.isAdminAction {
 		e.Parameters = truncateText(e.Parameters)

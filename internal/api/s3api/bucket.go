@@ -132,7 +132,7 @@ func writeFixedXML[Document any](r *request, rootName string, document Document)
 // checkResourceExists looks up the object or bucket that the request names.
 func (r *request) checkResourceExists() (err error) {
 	if r.key != "" {
-		_, err = r.objects.StatObject(r.ctx, r.bucket, r.key)
+		_, err = r.statVersion()
 	} else {
 		_, err = r.buckets.GetBucket(r.ctx, r.bucket)
 	}

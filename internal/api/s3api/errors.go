@@ -69,6 +69,7 @@ func (r *request) writeError(err error) {
 	if failure.Status != http.StatusRequestedRangeNotSatisfiable {
 		// The headers describe the result that was expected, except the one with which a draining server ends the connection.
 		maps.DeleteFunc(r.writer.Header(), func(name string, _ []string) bool { return name != "Connection" })
+		r.setDeleteMarkerHeaders(failure.Status)
 	}
 	encoded := bytes.NewBuffer(make([]byte, 0, 384))
 	start, end := "<Error>", "</Error>"

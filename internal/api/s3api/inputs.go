@@ -181,7 +181,7 @@ func (op *operation) checkParameter(name string, values []string, header http.He
 		return nil
 	case !op.parameters[name]:
 		return fmt.Errorf("%w: %s has no parameter %q", s3error.ErrInvalidArgument, op.name, name)
-	case name == "versionId":
+	case name == versionIDParameter:
 		return s3header.CheckVersionID(values[0])
 	default:
 		return nil

@@ -124,5 +124,5 @@ func TestRefusalsNameTheUnsupportedFeature(t *testing.T) {
 	expectCause(unsigned.sendRequest("GET /bucket?events=b&events=a&ping=10&prefix=&suffix=", ""), "events")
 	unsigned.sendRequest("POST /", "Action=ListUsers").expectTexts("ErrorResponse/Error/Code", "InvalidAction")
 	expectCause(f.sendRequest("PUT /bucket?lifecycle", "<LifecycleConfiguration><Rule><Filter/><Status>Enabled</Status>"+
-		"<NoncurrentVersionExpiration/></Rule></LifecycleConfiguration>"), "Rule/NoncurrentVersionExpiration")
+		"<NoncurrentVersionTransition/></Rule></LifecycleConfiguration>"), "Rule/NoncurrentVersionTransition")
 }

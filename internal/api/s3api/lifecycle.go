@@ -49,6 +49,9 @@ func (r *request) putLifecycleRules() error {
 	if err := r.authorizeLifecycleRules(rules); err != nil {
 		return err
 	}
+	if err := r.buckets.RequireVersionSupport(); err != nil && rules.HasVersionElements() {
+		return err
+	}
 	if authorID := r.options.Keys.GetAuthorID(r.caller); authorID != "" {
 		data = lifecycle.AppendAuthor(data, authorID)
 	}

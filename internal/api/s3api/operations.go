@@ -11,9 +11,9 @@ import (
 
 // Inputs that several operations share.
 var (
-	versionInputs = acceptParameters("versionId")
+	versionInputs = acceptParameters(versionIDParameter)
 	listInputs    = acceptParameters("prefix", "delimiter", "encoding-type")
-	// objectListInputs are those of request.readObjectPage.
+	// objectListInputs are those of request.parseObjectPage.
 	objectListInputs = mergeInputs(listInputs, acceptParameters("max-keys"))
 	readInputs       = mergeInputs(versionInputs, acceptParameters("partNumber"), acceptParameters(s3header.ListOverrideParameters()...),
 		acceptHeaders("Range", "If-Range", "If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since"),
@@ -64,6 +64,8 @@ func listConfigurationOperations() []*operation {
 		newOperation("GET /bucket?encryption", "GetBucketEncryption", policy.GetEncryptionConfiguration, (*request).getBucketEncryption),
 		newOperation("PUT /bucket?encryption", "PutBucketEncryption", policy.PutEncryptionConfiguration, (*request).putBucketEncryption, bodyInputs),
 		newOperation("DELETE /bucket?encryption", "DeleteBucketEncryption", policy.PutEncryptionConfiguration, (*request).deleteBucketEncryption),
+		newOperation("GET /bucket?versioning", "GetBucketVersioning", policy.GetBucketVersioning, (*request).getBucketVersioning),
+		newOperation("PUT /bucket?versioning", "PutBucketVersioning", policy.PutBucketVersioning, (*request).putBucketVersioning, bodyInputs),
 		newOperation("GET /bucket?cors", "GetBucketCors", policy.GetBucketCORS, (*request).getCORSRules),
 		newOperation("PUT /bucket?cors", "PutBucketCors", policy.PutBucketCORS, (*request).putCORSRules, bodyInputs),
 		newOperation("DELETE /bucket?cors", "DeleteBucketCors", policy.PutBucketCORS, (*request).deleteCORSRules),
@@ -99,7 +101,6 @@ func listFixedOperations() []*operation {
 		newOperation("GET /bucket?replication", "GetBucketReplication", policy.GetReplicationConfiguration, reportAbsence("ReplicationConfigurationNotFoundError")),
 		newOperation("GET /bucket?website", "GetBucketWebsite", policy.GetBucketWebsite, reportAbsence("NoSuchWebsiteConfiguration")),
 		newOperation("GET /bucket?ownershipControls", "GetBucketOwnershipControls", policy.GetBucketOwnershipControls, reportAbsence("OwnershipControlsNotFoundError")),
-		newOperation("GET /bucket?versioning", "GetBucketVersioning", policy.GetBucketVersioning, reportDocument("VersioningConfiguration", "")),
 		newOperation("GET /bucket?notification", "GetBucketNotificationConfiguration", policy.GetBucketNotification, reportDocument("NotificationConfiguration", "")),
 		newOperation("GET /bucket?logging", "GetBucketLogging", policy.GetBucketLogging, reportDocument("BucketLoggingStatus", "")),
 		newOperation("GET /bucket?accelerate", "GetBucketAccelerateConfiguration", policy.GetAccelerateConfiguration, reportDocument("AccelerateConfiguration", "")),

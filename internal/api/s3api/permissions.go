@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"skerry/internal/api/audit"
 	"skerry/internal/api/s3header"
 	"skerry/internal/kv/sendtime"
+	"skerry/internal/object"
 	"skerry/internal/object/access"
 	"skerry/internal/object/access/policy"
 	"skerry/internal/object/lifecycle"
@@ -120,9 +122,12 @@ func (r *request) authorizeAction(action policy.Action, bucket, key string) erro
 // authorizeOperation covers the resource of the URL. The header must have no ignored entries.
 func (r *request) authorizeOperation() error {
 	r.readConditions()
+	if r.operation.parameters[versionIDParameter] {
+		r.versionID = r.query.Get(versionIDParameter)
+	}
 	for _, action := range r.operation.actions {
 		needed := access.Permission{Request: policy.Request{Action: action, Bucket: r.bucket, Key: r.key}, Coverage: r.operation.coverage}
-		if err := r.authorize(needed); err != nil {
+		if err := r.authorizeResource(needed); err != nil {
 			return err
 		}
 	}
@@ -130,6 +135,22 @@ func (r *request) authorizeOperation() error {
 		return r.authorizeAction(policy.PutObjectTagging, r.bucket, r.key)
 	}
 	return nil
+}
+
+// authorizeResource checks needed for the version that the URL names.
+func (r *request) authorizeResource(needed access.Permission) error {
+	if needed.Action != policy.DeleteObject {
+		return r.authorizeVersion(needed, &r.versionID)
+	}
+	entry := object.DeleteEntry{VersionID: r.versionID}
+	err := r.authorizeDeleteEntry(needed, &entry)
+	r.versionID, r.dataDenial = entry.VersionID, entry.DataDenial
+	if needed.Coverage == access.SomeKey && errors.Is(err, access.ErrDenied) {
+		if needed.Action = policy.DeleteObjectVersion; r.authorize(needed) == nil {
+			return nil // The body may name only versions.
+		}
+	}
+	return err
 }
 
 // readConditions gives a header the value of a condition key only where it has the effect that a policy relies on.
@@ -147,13 +168,13 @@ func (r *request) readConditions() {
 }
 
 // authorizeDeletion covers one key of DeleteObjects, whose ETag is its If-Match condition.
-func (r *request) authorizeDeletion(action policy.Action, target *deleteTarget) error {
-	needed := access.Permission{Request: policy.Request{Action: action, Bucket: r.bucket, Key: target.Key}}
-	if target.ETag != nil {
+func (r *request) authorizeDeletion(entry *object.DeleteEntry) error {
+	needed := access.Permission{Request: policy.Request{Action: policy.DeleteObject, Bucket: r.bucket, Key: entry.Key}}
+	if entry.Condition.IfMatch != "" {
 		conditions := r.conditions
-		conditions.IfMatch, needed.Context = *target.ETag, &conditions
+		conditions.IfMatch, needed.Context = entry.Condition.IfMatch, &conditions
 	}
-	return r.authorize(needed)
+	return r.authorizeDeleteEntry(needed, entry)
 }
 
 func newDenial(format string, arguments ...any) error {
@@ -169,24 +190,39 @@ func (r *request) authorizeLifecycleRules(rules *lifecycle.Configuration) error 
 	return nil
 }
 
-// authorizeObjectTags keeps a caller that may neither delete nor overwrite an object from making it expire.
-// It reads the stored rules, because the expiry does.
+// authorizeObjectTags keeps a caller from making an object expire if it may neither delete nor overwrite it,
+// and a version if it may not remove it.
 func (r *request) authorizeObjectTags(tags []tag) error {
-	denial := r.authorizeAction(policy.DeleteObject, r.bucket, r.key)
-	if !errors.Is(denial, access.ErrDenied) {
-		return denial
+	deletionErr := r.authorizeAction(policy.DeleteObject, r.bucket, r.key)
+	if errors.Is(deletionErr, access.ErrDenied) {
+		if err := r.authorizeAction(policy.PutObject, r.bucket, r.key); !errors.Is(err, access.ErrDenied) {
+			deletionErr = err
+		}
 	}
-	if err := r.authorizeAction(policy.PutObject, r.bucket, r.key); !errors.Is(err, access.ErrDenied) {
-		return err
+	removalErr := r.authorize(access.Permission{Request: policy.Request{Action: policy.DeleteObjectVersion, Bucket: r.bucket, Key: r.key}, DestroysVersions: true})
+	if deletionErr == nil && removalErr == nil {
+		return nil
 	}
-	rules, err := lifecycleConfiguration.loadDocument(r.ctx, r.buckets, r.bucket)
+	rules, err := r.loadRulesForTags(deletionErr != nil)
 	if rules == nil {
 		return err
 	}
 	for _, added := range tags {
-		if rules.IsExpiryTag(r.key, lifecycle.Tag(added)) {
-			return newDenial("a lifecycle rule deletes objects with the tag %q, and %v", added.Name, denial)
+		if deletionErr != nil && rules.IsExpiryTag(r.key, lifecycle.Tag(added)) {
+			return fmt.Errorf("a lifecycle rule deletes objects with the tag %q, and %w", added.Name, deletionErr)
+		}
+		if removalErr != nil && rules.IsNoncurrentExpiryTag(r.key, lifecycle.Tag(added)) {
+			return fmt.Errorf("a lifecycle rule removes versions with the tag %q, and %w", added.Name, removalErr)
 		}
 	}
 	return nil
+}
+
+// loadRulesForTags returns nil without rules. If a tag could delete the current object, it reads the stored rules, because the expiry does.
+// Otherwise the cache suffices, so that the tags of an unversioned object still depend only on its own set.
+func (r *request) loadRulesForTags(protectsObject bool) (*lifecycle.Configuration, error) {
+	if protectsObject || r.buckets.PeekVersioning(r.bucket).KeepsVersions() {
+		return lifecycleConfiguration.loadDocument(r.ctx, r.buckets, r.bucket)
+	}
+	return r.options.Configurations.GetAdvisoryConfiguration(r.ctx, r.bucket).Lifecycle, nil
 }

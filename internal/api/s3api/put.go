@@ -39,6 +39,7 @@ func (r *request) putObject() error {
 		return err
 	}
 	r.setExpirationHeader(&info)
+	r.reportNewVersion(&info)
 	r.writeUploadResult(info.ETag, info.Checksum, info.Checksum.Type())
 	return nil
 }

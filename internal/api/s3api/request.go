@@ -36,6 +36,11 @@ type request struct {
 	response
 	body  bodyReader
 	audit auditDetails
+
+	version         reportedVersion
+	knownVersioning bucketVersioning
+	// dataDenial is the object.DeleteEntry.DataDenial of DeleteObject.
+	dataDenial error
 }
 
 func newRequest(h *Handler, w http.ResponseWriter, httpRequest *http.Request) *request {

@@ -38,6 +38,8 @@ const (
 type Permission struct {
 	policy.Request
 	Coverage Coverage
+	// DestroysVersions marks a request after which data of a versioned bucket can be gone for good.
+	DestroysVersions bool
 }
 
 // GetPrincipal returns the name of c in policies.
@@ -127,6 +129,9 @@ func (k *Key) checkRole(needed *Permission) error {
 		role = ReadOnly
 	case needed.Action.IsSharing() && k.Policy == nil:
 		role = Admin // A key that may write the data is not thereby entitled to publish it.
+	case needed.DestroysVersions && k.Policy == nil && k.Role == ReadWrite:
+		// Versioning would otherwise not protect against a stolen key of a worker.
+		return newDenial("access key %s has role %v, which cannot destroy versions; use an admin key, or a policy that allows %s", k.ID, k.Role, needed.Action)
 	}
 	if needed.Bucket != "" && !k.Allows(role, needed.Bucket) {
 		return newDenial("access key %s has no %s access to bucket %q", k.ID, role, needed.Bucket)
@@ -134,7 +139,17 @@ func (k *Key) checkRole(needed *Permission) error {
 	return nil
 }
 
+// evaluate extends a Deny for the current version to every version. A version ID would otherwise bypass it.
 func (p *Permission) evaluate(document *policy.Policy) policy.Decision {
+	if document == nil {
+		return policy.NotAllowed
+	}
+	if action := p.Action.ForCurrentVersion(); action != p.Action {
+		current := *p
+		if current.Action = action; current.evaluate(document) == policy.Denied {
+			return policy.Denied
+		}
+	}
 	switch p.Coverage {
 	case EveryKeyWithPrefix:
 		return document.EvaluatePrefix(p.Request)
@@ -165,10 +180,13 @@ func (p *Permission) describe() string {
 func ListRulePermissions(bucket string, rules *lifecycle.Configuration) (needed []Permission) {
 	addPrefixes := func(action policy.Action, prefixes []string) {
 		for _, prefix := range prefixes {
-			needed = append(needed, Permission{Request: policy.Request{Action: action, Bucket: bucket, Key: prefix}, Coverage: EveryKeyWithPrefix})
+			needed = append(needed, Permission{
+				Request: policy.Request{Action: action, Bucket: bucket, Key: prefix}, Coverage: EveryKeyWithPrefix, DestroysVersions: action == policy.DeleteObjectVersion,
+			})
 		}
 	}
 	addPrefixes(policy.DeleteObject, rules.ListObjectPrefixes())
+	addPrefixes(policy.DeleteObjectVersion, rules.ListNoncurrentPrefixes())
 	addPrefixes(policy.AbortMultipartUpload, rules.ListUploadPrefixes())
 	return needed
 }

@@ -22,7 +22,7 @@ func (c *Catalog) SetVersioning(ctx context.Context, name string, mode protocol.
 	if !(protocol.Versioning{Mode: mode}).KeepsVersions() {
 		return fmt.Errorf("%w: versioning mode=%d, expected enabled or suspended", s3error.ErrInvalidArgument, mode)
 	}
-	if err := c.gate.Require(format.Version5, "versioning"); err != nil {
+	if err := c.RequireVersionSupport(); err != nil {
 		return err
 	}
 	return recordio.RetryOnConflict(ctx, func() error {
@@ -39,6 +39,9 @@ func (c *Catalog) SetVersioning(ctx context.Context, name string, mode protocol.
 		return c.changeVersioning(ctx, name, &bucket, mode)
 	})
 }
+
+// RequireVersionSupport returns format.ErrNotFinalized while a server may not know versions.
+func (c *Catalog) RequireVersionSupport() error { return c.gate.Require(format.Version5, "versioning") }
 
 // changeVersioning returns once every scope has mode. It writes the main record even if that has mode, which makes a delayed change too late.
 func (c *Catalog) changeVersioning(ctx context.Context, name string, bucket *codec.BucketRecord, mode protocol.VersioningMode) error {
@@ -112,6 +115,14 @@ func (c *Catalog) RunVersioned(ctx context.Context, name, key string, write func
 		}
 		return err
 	})
+}
+
+// RequireEnabled returns an error that makes RunVersioned check versioning and finally fail, unless a write under it keeps every version.
+func RequireEnabled(versioning protocol.Versioning) error {
+	if versioning.Mode != protocol.VersioningEnabled {
+		return fmt.Errorf("%w: mode=%d, expected enabled", record.ErrVersioningOutdated, versioning.Mode)
+	}
+	return nil
 }
 
 // refreshVersioning prefers the scope of key, so that a write still depends on its own set alone.

@@ -77,6 +77,8 @@ type Part struct {
 	ETag     string
 	ModTime  time.Time
 	Checksum Checksum
+	// SourceVersionID is set only in the result of a copy.
+	SourceVersionID string
 }
 
 // NewPart describes the part whose record has info.

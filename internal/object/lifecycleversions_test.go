@@ -1,0 +1,184 @@
+package object_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/kv/protocol"
+	"skerry/internal/object"
+	"skerry/internal/object/codec"
+	"skerry/internal/server"
+	"skerry/internal/testutil/testnode"
+	"skerry/internal/testutil/testobject"
+)
+
+const expireMarkers = "<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>"
+
+func formatNoncurrentAction(days, newerCount int) string {
+	action := "<NoncurrentVersionExpiration>"
+	if days > 0 {
+		action += fmt.Sprint("<NoncurrentDays>", days, "</NoncurrentDays>")
+	}
+	if newerCount > 0 {
+		action += fmt.Sprint("<NewerNoncurrentVersions>", newerCount, "</NewerNoncurrentVersions>")
+	}
+	return action + "</NoncurrentVersionExpiration>"
+}
+
+// runVersioned runs test in a versioned bucket of one set. advanceDays moves all wall clocks ahead.
+func runVersioned(t *testing.T, test func(f *testobject.Fixture, advanceDays func(int))) {
+	var offset atomic.Int64
+	options := testnode.Options{ServerCount: 4, Configure: func(node *server.NodeOptions) {
+		node.ReadWallClock = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+	}}
+	testobject.RunWithOptions(t, options, func(f *testobject.Fixture) {
+		require.NoError(f, f.Writer.Buckets.SetVersioning(f.Ctx, testobject.Bucket, protocol.VersioningEnabled))
+		test(f, func(days int) {
+			offset.Add(int64(days) * int64(24*time.Hour))
+			time.Sleep(5 * time.Second)
+		})
+	})
+}
+
+func putVersions(f *testobject.Fixture, key string, count int) {
+	for remaining := count; remaining > 0; remaining -= 100 {
+		var writers sync.WaitGroup
+		for range min(remaining, 100) {
+			writers.Go(func() { assert.NoError(f, f.TryPut(key, []byte("data"))) })
+		}
+		writers.Wait()
+	}
+}
+
+// applyRules runs one pass. The rules exist only during it, so that the servers' own passes do not interfere.
+func applyRules(f *testobject.Fixture, actions string) (pageCount, writeCount int) {
+	time.Sleep(2 * time.Second) // The majority's time must reach that of the last write.
+	setRules(f, formatRules("", actions))
+	defer setRules(f, nil)
+	for pass := beginPass(f, "key"); !pass.IsDone(); pageCount++ {
+		deleted, err := pass.ExpirePage(f.Ctx)
+		require.NoError(f, err)
+		writeCount += len(deleted)
+	}
+	return pageCount, writeCount
+}
+
+func listVersionIDs(f *testobject.Fixture) map[string][]string {
+	ids := map[string][]string{}
+	for _, version := range listAllVersions(f, codec.MaxPageEntries) {
+		ids[version.Key] = append(ids[version.Key], version.VersionID)
+	}
+	return ids
+}
+
+func TestRulesRemoveExactlyTheExpiredVersions(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runVersioned(t, func(f *testobject.Fixture, advanceDays func(int)) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				days, newerCount := []int{2, 2, 0, 2}[seed], []int{0, 3, 100, 100}[seed]
+				// The counts put the ends of pages within keys and between them.
+				counts := []int{0, 0, 1, 2, 5, 300, 700, 1000}
+				keys := []string{"a", "a/b", "b", "c", "d"}
+				for _, key := range keys {
+					require.NoError(f, f.Writer.Objects.DeleteObject(f.Ctx, testobject.Bucket, key, object.Condition{}))
+					putVersions(f, key, 1+counts[random.IntN(len(counts))])
+				}
+				oldIDs := listVersionIDs(f)
+				advanceDays(3)
+				for _, key := range keys {
+					putVersions(f, key, counts[random.IntN(len(counts))])
+					if random.IntN(2) == 0 {
+						require.NoError(f, f.Writer.Objects.DeleteObject(f.Ctx, testobject.Bucket, key, object.Condition{}))
+					}
+				}
+				expected := listVersionIDs(f)
+				for key, ids := range expected {
+					keptCount := 1 + newerCount
+					if days > 0 { // The newest old version has become noncurrent only now, if at all.
+						keptCount = max(keptCount, len(ids)-len(oldIDs[key])+1)
+					}
+					expected[key] = ids[:min(keptCount, len(ids))]
+				}
+				applyRules(f, formatNoncurrentAction(days, newerCount))
+				require.Equal(f, expected, listVersionIDs(f))
+			})
+		})
+	}
+}
+
+func TestPassSkipsTheRecentVersionsOfAHotKey(t *testing.T) {
+	runVersioned(t, func(f *testobject.Fixture, advanceDays func(int)) {
+		putVersions(f, "key", 1501)
+		advanceDays(2)
+		putVersions(f, "key", 5000)
+		pageCount, writeCount := applyRules(f, formatNoncurrentAction(1, 0))
+		assert.Equal(f, []int{3, 2}, []int{pageCount, writeCount})
+		assert.Len(f, listVersionIDs(f)["key"], 5001)
+	})
+}
+
+func TestExpirationAddsAMarkerThatOutlastsTheVersions(t *testing.T) {
+	runVersioned(t, func(f *testobject.Fixture, advanceDays func(int)) {
+		f.PutObject("key", []byte("data"))
+		for range 2 {
+			advanceDays(2)
+			applyRules(f, "<Expiration><Days>1</Days></Expiration>")
+			f.RequireAbsent("key")
+			require.Len(f, listVersionIDs(f)["key"], 2)
+		}
+		for _, expectedCount := range []int{1, 0} {
+			applyRules(f, expireMarkers+formatNoncurrentAction(1, 0))
+			f.RequireAbsent("key")
+			require.Len(f, listVersionIDs(f)["key"], expectedCount)
+		}
+	})
+}
+
+func TestRulesNeverRemoveAVersionThatIsCurrentAgainOrHasLostItsTag(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		require.NoError(f, f.Writer.Buckets.SetVersioning(f.Ctx, testobject.Bucket, protocol.VersioningEnabled))
+		roundsByWriteCount := map[int]int{}
+		for round := range 2 * testobject.RaceRoundCount {
+			key := fmt.Sprintf("%02d", round)
+			f.PutObject(key, []byte("oldest"))
+			require.NoError(f, f.Writer.Objects.SetObjectTags(f.Ctx, testobject.Bucket, key, temporaryTags))
+			putVersions(f, key, 2)
+			time.Sleep(2 * time.Second)
+			ids := listVersionIDs(f)[key]
+			setRules(f, formatRules("<And><Prefix>"+key+"</Prefix>"+temporaryFilter+"</And>", formatNoncurrentAction(0, 1)))
+			pass := beginPass(f, key)
+			expire := func() error {
+				deleted, err := pass.ExpirePage(f.Ctx)
+				roundsByWriteCount[len(deleted)]++
+				return err
+			}
+			// A nil result shows that the change has preceded any removal.
+			change := func() error {
+				return testobject.GetError(f.Writer.Objects.SetVersionTags(f.Ctx, testobject.Bucket, key, ids[2], nil))
+			}
+			if round%2 == 0 {
+				change = func() error {
+					entries := []object.DeleteEntry{{Key: key, VersionID: ids[0]}, {Key: key, VersionID: ids[1]}}
+					results, err := f.Writer.Objects.DeleteObjects(f.Ctx, testobject.Bucket, entries, runImmediately)
+					assert.NoError(f, errors.Join(append(results, err)...))
+					return testobject.GetError(f.Writer.Objects.StatObject(f.Ctx, testobject.Bucket, key))
+				}
+			}
+			results := f.RunRace(8*time.Millisecond, expire, change)
+			require.NoError(f, results[0])
+			if results[1] == nil {
+				f.RequireSelection(object.GetRequest{Key: key, VersionID: ids[2]}, []byte("oldest"))
+			}
+		}
+		assert.Len(f, roundsByWriteCount, 2, "the rounds must cover both orders")
+	})
+}
