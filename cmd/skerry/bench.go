@@ -43,6 +43,7 @@ type benchRunCommand struct {
 	CACertificate string   `group:"Target" placeholder:"FILE" help:"PEM certificates to trust in addition to the system's."`
 	Bucket        string   `group:"Target" default:"skerry-bench" help:"Bucket, which the load phase creates."`
 	Prefix        string   `group:"Target" default:"bench" help:"First component of every key."`
+	Versioning    bool     `group:"Target" help:"Enable the bucket's versioning in the load phase."`
 	SignPayload   bool     `group:"Target" help:"Sign the SHA-256 of each body instead of UNSIGNED-PAYLOAD."`
 
 	Phase           bench.Phase     `group:"Data" default:"all" enum:"all,load,run" help:"Write the data set (load), use an existing one (run), or both (all)."`
@@ -81,7 +82,8 @@ type benchRunCommand struct {
 func (c *benchRunCommand) Run(ctx context.Context) (err error) {
 	options := bench.Options{
 		AccessKey: c.AccessKey, SecretKey: c.SecretKey, SessionToken: c.SessionToken, Bucket: c.Bucket, Prefix: c.Prefix, SignPayload: c.SignPayload,
-		Workload: c.Workload, Phase: c.Phase, Seed: c.Seed, KeyCount: c.Keys, Sizes: c.Size,
+		EnablesVersioning: c.Versioning,
+		Workload:          c.Workload, Phase: c.Phase, Seed: c.Seed, KeyCount: c.Keys, Sizes: c.Size,
 		ManifestCount: c.Manifests, FileCount: c.Files, FileSize: c.FileSize,
 		PartSize: c.PartSize, PartConcurrency: int(c.PartConcurrency), RangeSize: c.RangeSize, AuditKeyCount: c.AuditKeys,
 		Rate: c.Rate, ClientCount: c.Clients, MaxInFlight: c.MaxInFlight, MaxOperations: c.MaxOperations,

@@ -53,6 +53,8 @@ type Options struct {
 	Bucket       string
 	Prefix       string
 	SignPayload  bool
+	// EnablesVersioning makes PhaseLoad enable the bucket's versioning.
+	EnablesVersioning bool
 
 	Workload string
 	Phase    Phase
