@@ -6,7 +6,9 @@ import (
 
 	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/client"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
+	"skerry/internal/object/bucket"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/internal/recordio"
 	"skerry/internal/object/reference"
@@ -17,6 +19,8 @@ type objectUpdate struct {
 	bucket, key, versionID string
 	// keepModTime changes the version in place. Otherwise the result counts as a new upload, whose data must have full redundancy.
 	keepModTime bool
+	// requiresVersioning is as in reference.Target.
+	requiresVersioning bool
 	// condition guards the current version, if versionID names the source.
 	condition record.Condition
 	// mayPrecedeOverwrite, if set, says whether record.ErrOverwritten is a success for the version that was read.
@@ -38,6 +42,7 @@ func (s *Store) updateObject(ctx context.Context, write *client.ClientWrite, upd
 			return err
 		}
 		target := reference.Target{Bucket: update.bucket, Key: s.LocateObject(update.bucket, update.key), ClientWrite: write, KeepModTime: update.keepModTime}
+		target.RequiresVersioning = update.requiresVersioning
 		if target.Condition, err = s.buildUpdateCondition(ctx, &update, target, &stored); err != nil {
 			return err
 		}
@@ -101,8 +106,23 @@ func (s *Store) SetVersionTags(ctx context.Context, bucket, key, versionID strin
 
 // RestoreVersion adds a version with the bytes and the metadata of the version versionID, with which it shares its
 // extents. Unless ifRevision is zero, the key must still have that VersionSummary.Revision of its latest version.
+// It fails unless versioning is enabled.
 func (s *Store) RestoreVersion(ctx context.Context, bucket, key, versionID string, ifRevision revisioned.Revision) (codec.Info, error) {
 	return s.updateObject(ctx, s.records.BeginWrite(ctx, s.buckets.NewWriteRules(bucket, key)), objectUpdate{
-		bucket: bucket, key: key, versionID: versionID, condition: record.Condition{IfRevision: ifRevision}, modify: func(*codec.Info) error { return nil },
+		bucket: bucket, key: key, versionID: versionID, condition: record.Condition{IfRevision: ifRevision}, requiresVersioning: true,
+		modify: func(*codec.Info) error { return nil },
 	})
+}
+
+// RestoreAbsence is RestoreVersion for a time at which the key had no object. It adds a delete marker.
+func (s *Store) RestoreAbsence(ctx context.Context, bucketName, key string, ifRevision revisioned.Revision) error {
+	write := s.records.BeginWrite(ctx, s.buckets.NewWriteRules(bucketName, key))
+	err := s.buckets.RunVersioned(ctx, bucketName, key, func(versioning protocol.Versioning) error {
+		if err := bucket.RequireEnabled(versioning); err != nil {
+			return err
+		}
+		_, err := write.Write(ctx, s.LocateObject(bucketName, key), record.Write{Delete: true, Versioning: versioning, Condition: record.Condition{IfRevision: ifRevision}})
+		return err
+	})
+	return s.buckets.TranslateObjectError(ctx, bucketName, write.Key.Set, err)
 }

@@ -181,7 +181,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 		Layout: n.Layout, LayoutRecord: n.LayoutRecord, ListMoves: n.Mover.ListProgress, ReadAccounts: n.Mover.ReadAccounts,
 		Config: cluster, Version: options.Version, Transport: n.Transport, Disks: n.Disks, Replicas: n.Replicas,
 		Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, References: n.References, Uploads: n.Uploads,
-		Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
+		Objects: n.Objects, Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
 		Traffic: n.Traffic, Upgrade: n.Upgrade, Quotas: n.Quotas, Expiry: n.Expiry, Logger: options.Logger,
 	})
 	n.Audit = newAuditLog(options)

@@ -76,11 +76,12 @@ func (s *CommandServer) RegisterRoutes(routes *http.ServeMux) {
 		if err != nil {
 			return ObjectLocation{}, err
 		}
-		return s.LocateObject(ctx, LocateRequest{Bucket: query.Get("bucket"), Key: query.Get("key"), Verify: shouldVerify})
+		return s.LocateObject(ctx, LocateRequest{Bucket: query.Get("bucket"), Key: query.Get("key"), VersionID: query.Get("version_id"), Verify: shouldVerify})
 	})
 	handleQuery(api, "layout", func(ctx context.Context, _ url.Values) (EncodedLayout, error) { return s.GetLayout(ctx) })
 	s.registerCopyRoutes(api)
 	handleCommand(api, "bucket/quota", s.SetQuota)
+	handleCommand(api, "bucket/restore", s.RestoreBucket)
 	handleCommand(api, "cluster/add", s.AddServers)
 	handleCommand(api, "cluster/remove", s.RemoveServers)
 	handleCommand(api, "drain", s.DrainServer)

@@ -77,7 +77,8 @@ type Condition struct {
 // Check returns ErrNotFound or ErrPreconditionFailed unless current meets c, apart from IfVersion.
 func (c Condition) Check(current *State) error {
 	matches := func(pattern string) bool { return current.Exists && (pattern == "*" || pattern == current.ETag) }
-	requiresExistence := c.IfMatch != "" || !c.IfRevision.IsZero()
+	namesDeleteMarker := current.Version.IsDeleteMarker && c.IfRevision == current.Revision
+	requiresExistence := c.IfMatch != "" || !c.IfRevision.IsZero() && !namesDeleteMarker
 	switch {
 	case requiresExistence && !current.Exists:
 		return ErrNotFound

@@ -58,6 +58,8 @@ type Target struct {
 	KeepModTime bool
 	DataID      extent.DataID // for new extents
 	PartNumber  int           // 0 for an object
+	// RequiresVersioning refuses a write that would replace a null version.
+	RequiresVersioning bool
 	// ConfirmedToken is as in record.Write.
 	ConfirmedToken uint64
 }
@@ -142,6 +144,11 @@ func (w *Writer) WriteObject(ctx context.Context, target Target, stored *codec.O
 	write.OpenScope = w.buckets.NewScopeOpener(target.Bucket, target.GetObjectKey())
 	write.Result = &record.Result{}
 	err = w.buckets.RunVersioned(ctx, target.Bucket, target.GetObjectKey(), func(versioning protocol.Versioning) (err error) {
+		if target.RequiresVersioning {
+			if err := bucket.RequireEnabled(versioning); err != nil {
+				return err
+			}
+		}
 		if target.GetKind() == recordname.KindObject {
 			write.Versioning = versioning
 		}
