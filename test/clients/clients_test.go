@@ -40,6 +40,7 @@ func TestClients(t *testing.T) {
 				{"aws-cli", testAWSCLI}, {"boto3", testBoto3}, {"go-sdk", testGoSDK}, {"s5cmd", testS5cmd},
 				{"rclone", testRclone}, {"samtools", testSamtools}, {"deltalake", testDeltaLake}, {"minio-client", testMinIOClient},
 				{"pyarrow", testPyArrow}, {"s3fs-fuse", testS3FS}, {"s3cmd", testS3cmd},
+				{"public-bam", testPublicBAM}, {"public-zarr", testPublicZarr},
 			} {
 				t.Run(client.name, func(t *testing.T) {
 					t.Parallel()
