@@ -199,7 +199,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 		Machine: cluster.Servers[options.Self].Machine, Fingerprint: fingerprint, Logger: options.Logger,
 	})
 	n.Quotas.Start(quota.Options{
-		ListQuotas: n.Buckets.ListQuotas, MeasureUsage: n.Admin.MeasureUsage, CleanUpUploads: n.Uploads.CleanUpBucket,
+		Configurations: n.Configurations, MeasureUsage: n.Admin.MeasureUsage, CleanUpUploads: n.Uploads.CleanUpBucket,
 		ListDisks: n.Disks.ListDisks, Logger: options.Logger,
 	})
 	n.Expiry.Start()

@@ -22,6 +22,7 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/record"
+	"skerry/internal/object/bucketconfig"
 	"skerry/internal/object/codec"
 	"skerry/internal/storage/localdisk"
 )
@@ -38,7 +39,7 @@ var (
 
 // Options are the dependencies of an Enforcer.
 type Options struct {
-	ListQuotas func(context.Context) (map[string]int64, error)
+	Configurations *bucketconfig.Cache
 	// MeasureUsage may return the disks' cached counters unless mustBeCurrent.
 	MeasureUsage func(ctx context.Context, buckets []string, mustBeCurrent bool) (map[string]codec.Usage, error)
 	// CleanUpUploads starts to delete the parts of bucket that belong to no open upload.
@@ -61,7 +62,9 @@ type Enforcer struct {
 	running      sync.WaitGroup
 	// startedCount numbers the measurements, and awaitedNumber is the latest one that a caller waits for.
 	startedCount, awaitedNumber atomic.Uint64
-	waiterCount                 atomic.Int64
+	// relistedNumber is the latest measurement that must not use cached limits.
+	relistedNumber atomic.Uint64
+	waiterCount    atomic.Int64
 }
 
 // NewEnforcer registers its methods on t. It knows no quota until Start.
@@ -77,6 +80,7 @@ func NewEnforcer(t *transport.Transport, sets *quorum.Sets) *Enforcer {
 // Start begins the periodic measurements. While they fail, the last one stays in force.
 func (e *Enforcer) Start(options Options) {
 	e.options = options
+	options.Configurations.WatchQuotas(e.wakeup.Send)
 	ctx, cancel := context.WithCancel(context.Background())
 	e.cancel = cancel
 	task := worker.Task{
@@ -212,7 +216,7 @@ func (e *Enforcer) reserveBytes(ctx context.Context, bucket string, size int64) 
 		if result.outcome == blockedByStoredBytes && current.number >= firstLaterNumber {
 			return result
 		}
-		e.requestExactMeasurement()
+		e.requestExactMeasurement(e.startedCount.Load() + 1)
 		e.waitForMeasurement(ctx, current.number+1)
 	}
 }

@@ -1,6 +1,6 @@
 // Package bucketconfig gives the requests of a gateway their bucket's configuration, without a round trip.
 //
-// A gateway reads a configuration once. One server, the watcher, scans the revisions of all buckets' documents,
+// A gateway reads a configuration once. One server, the watcher, scans the revisions of all buckets' documents, and their quotas,
 // and each gateway polls it for the differences. A configuration is in use for as long as its read, or a scan that
 // found the same revisions, began less than MaxAge ago. Without a watcher, each bucket in use is read again instead.
 // To add a rule, add its kind to bucket.DocumentKinds and to the rules section, and a field to Configuration.
@@ -48,6 +48,7 @@ type Cache struct {
 	// The sections are read separately, because only access can be read while the set of the documents has no quorum.
 	rules, access  *section
 	anonymousReads *rate.Limiter
+	quotas         quotaState
 	watcher        watcher
 
 	table atomic.Pointer[revisionTable]
