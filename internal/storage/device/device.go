@@ -15,7 +15,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"skerry/internal/base/worker"
 	"skerry/internal/format/errcode"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/scheduler"
@@ -49,7 +48,6 @@ type Device struct {
 	flashScheduler scheduler.Scheduler
 	flash          FlashFS
 	Handles        HandleCache
-	DataPages      DataPages
 	// probePath is a file that always exists.
 	probePath string
 
@@ -88,7 +86,6 @@ func New(fs vfs.FS, stored FlashFS, probePath string, handleCapacity int) *Devic
 	d.StoredFS = hookfs.Wrap(stored, d.observeCall)
 	d.MaintenanceFS = hookfs.Wrap(d.FS, d.scheduleMaintenanceCall)
 	d.Handles = HandleCache{fs: d.FS, capacity: handleCapacity}
-	d.DataPages = DataPages{fs: d.FS, generationIsFull: worker.NewWakeup(), current: map[string]byteRange{}}
 	return d
 }
 

@@ -34,9 +34,6 @@ func (d *Device) ReadFileAt(ctx context.Context, path string, b []byte, offset i
 	// Where a miss costs a seek, large reads must not displace the index from the page cache.
 	isLarge := priority != scheduler.Client && len(b) > maxCachedReadSize
 	key := HandleKey{Path: path, IsDirect: priority == scheduler.Sweep || isRotating && isLarge}
-	if !key.IsDirect {
-		d.DataPages.AddRange(path, offset, len(b))
-	}
 	// Two ranges that shared a block would move the head backwards, which costs a rotation.
 	alignBoundary := func(index int) int {
 		if index == 0 || index == len(b) {

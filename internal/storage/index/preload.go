@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,8 +22,6 @@ const (
 	minReloadInterval = 30 * time.Second
 	// reloadPauseFactor keeps a disk four fifths idle if the kernel evicts the index as fast as it is read.
 	reloadPauseFactor = 4
-	// minDataPageBytes keeps the latest entries of the log cached, which peers and checkpoints read.
-	minDataPageBytes = 64 << 20
 )
 
 // Preloader keeps the tables of an index in the kernel's page cache.
@@ -49,11 +46,8 @@ func (p *Preloader) IsRequired() bool { return p.device.IsFileRotating(p.directo
 // GetEvictedBytes returns how much of the index the kernel had evicted between the last two passes of Run.
 func (p *Preloader) GetEvictedBytes() int64 { return p.evictedBytes.Load() }
 
-// Run reads x, and then whatever the kernel evicts, until the device stops. Other files get the memory that x leaves.
+// Run reads x, and then whatever the kernel evicts, until the device stops.
 func (p *Preloader) Run(x *Index) {
-	var evictor sync.WaitGroup
-	defer evictor.Wait()
-	evictor.Go(func() { p.device.DataPages.Run(p.device.Stopped) })
 	ignoreProgress := func(float64) {}
 	p.LoadTables(x, ignoreProgress)
 	for delay := minReloadInterval; p.device.SleepWhileOnline(delay); {
@@ -110,11 +104,7 @@ func (p *Preloader) listTables() (tables []tableRange) {
 // seeks, and then rows in the order of the Residency. That order is known only for an open index.
 func (p *Preloader) selectRanges(x *Index) (selected []tableRange) {
 	tables := p.listTables()
-	spareBytes := p.residency.MaxBytes - sumSizes(tables)
-	if p.IsRequired() {
-		p.device.DataPages.SetLimit(max(spareBytes, minDataPageBytes))
-	}
-	isOversized := spareBytes < 0
+	isOversized := sumSizes(tables) > p.residency.MaxBytes
 	if x != nil {
 		x.isOversized.Store(isOversized)
 	}

@@ -158,7 +158,6 @@ func (c *committer) commitGroup() error {
 	c.lastDuration = duration
 	if l.device.IsFileRotating(oldest.segment.Path) {
 		l.device.Scheduler.CountCommitBytes(len(oldest.data))
-		l.device.DataPages.AddRange(oldest.segment.Path, int64(oldest.start-oldest.segment.Start), len(oldest.data))
 	}
 	c.completeGroup(&oldest, duration)
 	buffer.Put(oldest.data)
