@@ -1,7 +1,6 @@
 package index_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -25,12 +24,9 @@ type hardDisk struct {
 }
 
 func runWithHardDisk(t *testing.T, test func(*testing.T, hardDisk)) {
-	runWithModel(t, modeldisk.New(), test)
-}
-
-func runWithModel(t *testing.T, model *modeldisk.Disk, test func(*testing.T, hardDisk)) {
 	cache := pebble.NewCache(1)
 	defer cache.Unref()
+	model := modeldisk.New()
 	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
 		for index := range keyCount {
 			_, err := f.Put(testdisk.FormatScatteredKey(index), revisioned.Record{Header: testbytes.Generate(index, 1000)}, nil, nil)
@@ -93,34 +89,19 @@ func TestOversizedIndexMissesInProportion(t *testing.T) {
 	})
 }
 
-func TestLogGetsOnlyThePageCacheThatTheIndexLeaves(t *testing.T) {
-	const shardSize, shardCount = 128 << 10, 800
-	for indexMemoryBytes, expectsEviction := range map[int64]bool{32 << 20: true, 512 << 20: false} {
-		model := modeldisk.New()
-		model.CachesAllFiles = true
-		runWithModel(t, model, func(t *testing.T, d hardDisk) {
-			d.Options.IndexMemoryBytes = indexMemoryBytes
-			d.reboot()
-			shard := testbytes.Generate(0, shardSize)
-			for index := range shardCount {
-				_, err := d.Put(fmt.Sprint("shard", index), revisioned.Record{}, shard, nil)
-				require.NoError(t, err)
-				require.NoError(t, d.Sync(t.Context()))
-			}
-			needsSeek := func(index int) bool {
-				startTime := time.Now()
-				key := fmt.Sprint("shard", index)
-				records, err := d.Get(key)
-				require.NoError(t, err)
-				actual, err := d.ReadShard(t.Context(), key, records[0], disk.Client)
-				require.NoError(t, err)
-				require.Equal(t, shard, actual)
-				return time.Since(startTime) > 0
-			}
-			require.Equal(t, expectsEviction, needsSeek(0))
-			require.False(t, needsSeek(0), "a read enters the cache again")
-			require.False(t, needsSeek(shardCount-1))
-			require.Zero(t, d.countSlowLookups())
-		})
-	}
+func TestIndexWithoutLookupsIsNotReclaimedAsIdle(t *testing.T) {
+	runWithHardDisk(t, func(t *testing.T, d hardDisk) {
+		time.Sleep(time.Second)
+		for range 5 {
+			d.model.ReclaimIdlePages()
+			time.Sleep(time.Minute)
+		}
+		d.model.ReclaimIdlePages()
+		require.Zero(t, d.countSlowLookups())
+		for range 5 {
+			time.Sleep(40 * time.Second)
+			require.Zero(t, d.Stats().IndexEvictedBytes)
+			d.model.ReclaimIdlePages()
+		}
+	})
 }

@@ -5,6 +5,7 @@
 package modeldisk
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,9 +16,6 @@ import (
 
 // Disk is one drive and its page cache. It is safe for concurrent use.
 type Disk struct {
-	// CachesAllFiles makes the page cache keep more than the index. It is set before the first use.
-	CachesAllFiles bool
-
 	model     drivemodel.Model
 	isInstant atomic.Bool
 
@@ -49,6 +47,18 @@ func (d *Disk) DropPageCache() {
 	defer d.mutex.Unlock()
 	for _, file := range d.inodes {
 		clear(file.cachedPages)
+	}
+}
+
+// ReclaimIdlePages evicts the pages that were not loaded or marked as used since its previous call, as proactive reclaim does.
+func (d *Disk) ReclaimIdlePages() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, file := range d.inodes {
+		maps.DeleteFunc(file.cachedPages, func(_ int64, isUsed bool) bool { return !isUsed })
+		for page := range file.cachedPages {
+			file.cachedPages[page] = false
+		}
 	}
 }
 
