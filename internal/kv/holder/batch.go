@@ -45,7 +45,7 @@ func (k *keyState) runBatch(batch []*operation) {
 	if len(batch) == 0 {
 		return
 	}
-	if err := k.prepareVersions(held, batch); err != nil {
+	if err := k.loadKeptVersions(held, batch); err != nil {
 		failOperations(batch, err)
 		return
 	}

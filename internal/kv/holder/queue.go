@@ -140,7 +140,7 @@ func (k *keyState) runWorker() {
 
 func (k *keyState) mayStartCommitLocked() bool {
 	count := len(k.commits)
-	return count < maxCommitsInFlight || count < maxRotatingCommitsInFlight && k.hasRotatingDisk()
+	return (count < maxCommitsInFlight || count < maxRotatingCommitsInFlight && k.hasRotatingDisk()) && !k.repeatsTooMuchLocked()
 }
 
 // hasRotatingDisk reports whether this server's disk of the key's set is a hard disk.

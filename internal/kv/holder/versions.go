@@ -53,9 +53,9 @@ func (k *keyState) findBase(held *heldLock) *record.State {
 	return held.recoveredBase
 }
 
-// prepareVersions precedes applyWrites. It loads the versions that the writes of batch may keep, and waits until the head has room.
-func (k *keyState) prepareVersions(held *heldLock, batch []*operation) error {
-	if held.isUndecided() {
+// loadKeptVersions precedes applyWrites. It loads the versions that the writes of batch may keep.
+func (k *keyState) loadKeptVersions(held *heldLock, batch []*operation) error {
+	if held.isUndecided() || held.latest.HasData() {
 		return nil
 	}
 	mayKeepVersion := slices.ContainsFunc(batch, func(op *operation) bool {
@@ -64,26 +64,17 @@ func (k *keyState) prepareVersions(held *heldLock, batch []*operation) error {
 	if !mayKeepVersion {
 		return nil
 	}
-	if !held.latest.HasData() {
-		return k.loadLatest(held, batch)
-	}
-	for {
-		headerBytes, dataBytes := held.latest.MeasureEntries(k.findBase(held))
-		if headerBytes < maxEntryHeaderBytes/2 && dataBytes < maxRepeatedBytes || !k.waitForOneCommit() {
-			return nil
-		}
-	}
+	return k.loadLatest(held, batch)
 }
 
-// waitForOneCommit returns false if none is in flight.
-func (k *keyState) waitForOneCommit() bool {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
+// repeatsTooMuchLocked reports whether a further commit would repeat too many entries of those in flight.
+func (k *keyState) repeatsTooMuchLocked() bool {
 	if len(k.commits) == 0 {
 		return false
 	}
-	k.commitEnded.Wait()
-	return true
+	last := k.commits[len(k.commits)-1]
+	headerBytes, dataBytes := last.state.MeasureEntries(last.lock.current)
+	return headerBytes+dataBytes >= maxRepeatedBytes || headerBytes >= maxEntryHeaderBytes/2
 }
 
 // hasRoomFor reports whether the entries of op fit in the head next, which has a write already.
