@@ -88,9 +88,9 @@ func (k *keyState) setCurrent(held *heldLock, current *record.State) {
 	k.chargeCache(current)
 }
 
+// chargeCache omits the entries of a head, which leave it within a second. They must not evict their own busy key.
 func (k *keyState) chargeCache(current *record.State) {
-	headerBytes, dataBytes := current.MeasureEntries(nil)
-	k.holder.keys.SetCost(k.key, int64(len(k.key.Name)+len(current.Data)+2*len(current.Meta)+2*headerBytes+dataBytes)+keyOverheadBytes)
+	k.holder.keys.SetCost(k.key, int64(len(k.key.Name)+len(current.Data)+2*len(current.Meta))+keyOverheadBytes)
 }
 
 func (k *keyState) mustReleaseLocked() bool {
