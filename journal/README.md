@@ -22,6 +22,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [The rules of a write as arguments](write-rules.md)
 - [An authorization expires on the holder's clock](expiry-of-authorizations.md)
 - [A model of object versions](model-of-versions.md)
+- [Object versions in the record protocol](versions.md)
 
 ## Disk storage
 

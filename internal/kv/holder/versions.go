@@ -14,9 +14,9 @@ import (
 
 const (
 	// A head takes further writes until its entries reach these sizes. With the entries of one
-	// more write, the current version and the request list, it then stays within the limits of a disk.
+	// more write, the current version and the request list, it then stays within the limits of a disk, also with those of its base in an import.
 	maxEntryHeaderBytes = 12 << 10
-	maxEntryDataBytes   = 1 << 20
+	maxEntryDataBytes   = 512 << 10
 	// maxRepeatedBytes bounds the entries with which a commit starts while others are in flight, each of which has them too.
 	maxRepeatedBytes = 64 << 10
 	// flushDelay is how long the entries of an idle key stay in its head. Usage does not count them there.
