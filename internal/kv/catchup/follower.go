@@ -192,7 +192,7 @@ func (f *Follower) pollPeers(ctx context.Context) (hasMore bool, err error) {
 	}
 
 	f.lastSources = found
-	f.copier.isUrgent.Store(f.isVoteNeeded(found))
+	f.copier.isUrgent.Store(f.isVoteNeeded(found, replies.Accepted))
 	polled := map[int]pollReply{}
 	var tokenCeiling uint64
 	for position := range (found.present & replies.Accepted).Positions() {
@@ -227,8 +227,9 @@ func (f *Follower) pollPeers(ctx context.Context) (hasMore bool, err error) {
 }
 
 // isVoteNeeded reports whether the set lacks a write quorum of voting disks, and this one can soon be part of it.
-func (f *Follower) isVoteNeeded(found sources) bool {
-	notVoting := f.set.AllPositions() &^ found.voting
+func (f *Follower) isVoteNeeded(found sources, answered diskset.Mask) bool {
+	// The first answer of a peer does not count as a source, so it says nothing about its vote.
+	notVoting := f.set.AllPositions() &^ found.voting &^ (answered &^ found.present)
 	if time.Since(f.startTime) < connectionTimeout {
 		notVoting &= found.present
 	}
