@@ -199,7 +199,8 @@ func NewNode(options NodeOptions) (*Node, error) {
 		Machine: cluster.Servers[options.Self].Machine, Fingerprint: fingerprint, Logger: options.Logger,
 	})
 	n.Quotas.Start(quota.Options{
-		Configurations: n.Configurations, MeasureUsage: n.Admin.MeasureUsage, CleanUpUploads: n.Uploads.CleanUpBucket,
+		ListQuotas: n.Configurations.ListQuotas, WatchQuotas: n.Configurations.WatchQuotas,
+		MeasureUsage: n.Admin.MeasureUsage, CleanUpUploads: n.Uploads.CleanUpBucket,
 		ListDisks: n.Disks.ListDisks, Logger: options.Logger,
 	})
 	n.Expiry.Start()

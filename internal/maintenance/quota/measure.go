@@ -38,12 +38,11 @@ type measurement struct {
 func (e *Enforcer) measureBuckets(ctx context.Context) (delay time.Duration, err error) {
 	previous := e.current.Load()
 	next := &measurement{number: e.startedCount.Add(1), ledgers: map[string]*ledger{}, replaced: make(chan struct{})}
-	listed, err := e.options.Configurations.ListQuotas(ctx, previous.number == 0 || e.relistedNumber.Load() > previous.number)
+	limits, age, err := e.options.ListQuotas(ctx, previous.number == 0 || e.relistedNumber.Load() > previous.number)
 	if err != nil {
 		return 0, err
 	}
-	limits := listed.Limits
-	next.listTime = time.Now().Add(-listed.Age).UnixMilli()
+	next.listTime = time.Now().Add(-age).UnixMilli()
 	// A new time makes idle disks store the ledgers again. After an overdue measurement, a change and its reversal may have been missed.
 	if next.limits = limits; time.Now().Before(previous.overdueTime) && maps.Equal(limits, previous.limits) {
 		next.listTime = previous.listTime

@@ -22,7 +22,6 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/record"
-	"skerry/internal/object/bucketconfig"
 	"skerry/internal/object/codec"
 	"skerry/internal/storage/localdisk"
 )
@@ -39,7 +38,10 @@ var (
 
 // Options are the dependencies of an Enforcer.
 type Options struct {
-	Configurations *bucketconfig.Cache
+	// ListQuotas returns the read-only limits by bucket, which may be cached for age unless mustBeCurrent.
+	ListQuotas func(ctx context.Context, mustBeCurrent bool) (limits map[string]int64, age time.Duration, err error)
+	// WatchQuotas registers a function to call when the cached limits change.
+	WatchQuotas func(notifyChange func())
 	// MeasureUsage may return the disks' cached counters unless mustBeCurrent.
 	MeasureUsage func(ctx context.Context, buckets []string, mustBeCurrent bool) (map[string]codec.Usage, error)
 	// CleanUpUploads starts to delete the parts of bucket that belong to no open upload.
@@ -80,7 +82,7 @@ func NewEnforcer(t *transport.Transport, sets *quorum.Sets) *Enforcer {
 // Start begins the periodic measurements. While they fail, the last one stays in force.
 func (e *Enforcer) Start(options Options) {
 	e.options = options
-	options.Configurations.WatchQuotas(e.wakeup.Send)
+	options.WatchQuotas(e.wakeup.Send)
 	ctx, cancel := context.WithCancel(context.Background())
 	e.cancel = cancel
 	task := worker.Task{

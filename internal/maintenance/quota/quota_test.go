@@ -419,9 +419,9 @@ func TestOlderPollDoesNotRestoreAQuota(t *testing.T) {
 		for round := range int64(8) {
 			f.setQuota(1000 + round)
 			for range 110 {
-				listed, err := f.Nodes[1].Configurations.ListQuotas(t.Context(), false)
+				limits, _, err := f.Nodes[1].Configurations.ListQuotas(t.Context(), false)
 				require.NoError(t, err)
-				require.Equal(t, 1000+round, listed.Limits[bucket])
+				require.Equal(t, 1000+round, limits[bucket])
 				_, err = f.Nodes[2].Configurations.ListRevisions(t.Context(), recordname.KindCORS) // The watcher then has a recent scan to share.
 				require.NoError(t, err)
 				time.Sleep(10 * time.Millisecond)

@@ -90,9 +90,9 @@ func (c Caller) Authorize(needed Permission, bucket *policy.BucketAccess) error 
 	switch {
 	case byBucket == policy.Denied:
 		return newDenial("the bucket policy denies %s to %s", needed.describe(), c.describe())
-	case bySession == policy.Denied, bySession == policy.NotAllowed && byBucket != policy.Allowed:
+	case bySession != policy.Allowed: // IAM exempts a grant to the session itself or to everyone.
 		return newDenial("the session policy does not allow %s", needed.describe())
-	case byIdentity != policy.Denied && byBucket >= policy.AllowedForRole:
+	case byIdentity != policy.Denied && byBucket == policy.Allowed:
 		return nil
 	}
 	if c.Key != nil {

@@ -12,13 +12,6 @@ import (
 // quotaPollTimeout bounds how long a stalled watcher delays a measurement, for which writes may be waiting.
 const quotaPollTimeout = 300 * time.Millisecond
 
-// QuotaList has the limit of each bucket that has one, in bytes. The map is read-only.
-type QuotaList struct {
-	Limits map[string]int64
-	// Age is no less than the time since the start of its scan.
-	Age time.Duration
-}
-
 // quotaState keeps a table that began before a direct scan from restoring the earlier limits.
 type quotaState struct {
 	mutex     sync.Mutex
@@ -35,10 +28,10 @@ func (c *Cache) WatchQuotas(notifyChange func()) {
 	c.quotas.notifyChange = notifyChange
 }
 
-// ListQuotas returns limits that are less than MaxAge old, and no older than any earlier result.
+// ListQuotas returns the read-only limits by bucket, in bytes. They are less than MaxAge old, and no older than any earlier result.
 // It scans the sets itself only if mustBeCurrent, or if the watcher fails.
-func (c *Cache) ListQuotas(ctx context.Context, mustBeCurrent bool) (QuotaList, error) {
-	if !mustBeCurrent && c.getQuotas().Age >= refreshAge {
+func (c *Cache) ListQuotas(ctx context.Context, mustBeCurrent bool) (limits map[string]int64, age time.Duration, err error) {
+	if _, age := c.getQuotas(); !mustBeCurrent && age >= refreshAge {
 		pollContext, cancel := context.WithTimeout(ctx, quotaPollTimeout)
 		defer cancel()
 		_, err := c.pollWatcher(pollContext)
@@ -48,17 +41,18 @@ func (c *Cache) ListQuotas(ctx context.Context, mustBeCurrent bool) (QuotaList, 
 		scanStart := c.stalls.ReadInstant()
 		limits, err := c.buckets.ListQuotas(ctx)
 		if err != nil {
-			return QuotaList{}, err
+			return nil, 0, err
 		}
 		c.quotas.storeLimits(limits, scanStart)
 	}
-	return c.getQuotas(), nil
+	limits, age = c.getQuotas()
+	return limits, age, nil
 }
 
-func (c *Cache) getQuotas() QuotaList {
+func (c *Cache) getQuotas() (limits map[string]int64, age time.Duration) {
 	c.quotas.mutex.Lock()
 	defer c.quotas.mutex.Unlock()
-	return QuotaList{Limits: c.quotas.limits, Age: c.stalls.ReadInstant().Sub(c.quotas.scanStart)}
+	return c.quotas.limits, c.stalls.ReadInstant().Sub(c.quotas.scanStart)
 }
 
 // storeLimits returns the function to call if limits are a change, and otherwise nil.

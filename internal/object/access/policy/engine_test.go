@@ -38,7 +38,7 @@ func TestPrincipalsMatchOnlyTheirCallers(t *testing.T) {
 		"*":                     {Allowed, Allowed, Allowed, Allowed, Allowed, Allowed},
 		accountARN:              {NotAllowed, Allowed, AllowedForAccount, AllowedForAccount, AllowedForAccount, AllowedForAccount},
 		keyPrefix + "KEY":       {2: Allowed},
-		rolePrefix + "job":      {3: AllowedForRole, 4: AllowedForRole},
+		rolePrefix + "job":      {3: Allowed, 4: Allowed},
 		sessionPrefix + "job/a": {3: Allowed},
 	} {
 		element := fmt.Sprintf(`{"AWS": %q}`, arn)

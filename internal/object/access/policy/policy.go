@@ -62,9 +62,7 @@ const (
 	NotAllowed Decision = iota
 	// AllowedForAccount means that a statement names the account, and so leaves the decision to the identity's policy.
 	AllowedForAccount
-	// AllowedForRole means that a statement names the role of a session. The session policy limits such a grant.
-	AllowedForRole
-	// Allowed means that a statement names the principal itself, or everyone.
+	// Allowed means that a statement names the principal, its role, or everyone.
 	Allowed
 	// Denied is an explicit Deny, which no other policy can override.
 	Denied

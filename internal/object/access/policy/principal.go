@@ -78,11 +78,9 @@ func (pattern *principalPattern) match(p *Principal) Decision {
 	case pattern.isEveryone,
 		pattern.isAccount && p.IsRoot,
 		pattern.KeyID != "" && pattern.KeyID == p.KeyID,
-		pattern.SessionName != "" && pattern.SessionName == p.SessionName && pattern.RoleName == p.RoleName,
+		pattern.RoleName != "" && pattern.RoleName == p.RoleName && (pattern.SessionName == "" || pattern.SessionName == p.SessionName),
 		pattern.Issuer != "" && pattern.Issuer == FormatProviderName(p.Issuer):
 		return Allowed
-	case pattern.RoleName != "" && pattern.SessionName == "" && pattern.RoleName == p.RoleName:
-		return AllowedForRole
 	case pattern.isAccount && (p.KeyID != "" || p.RoleName != ""):
 		return AllowedForAccount
 	default:

@@ -178,8 +178,8 @@ var mutations = []mutation{
 		replacement: "return nil", test: "object/bucketconfig:TestRecreatedBucketLosesTheCachedConfiguration",
 	},
 	{
-		name: "age-of-configuration-revisions", directory: "object/bucketconfig", function: "findConfiguration",
-		original: "min(age, tableAge)", replacement: "0", test: "object/bucketconfig:TestOutageOfAnotherSetFailsNoLookup",
+		name: "age-of-configuration-revisions", directory: "object/bucketconfig", function: "lookUp",
+		original: "confirmed = table.scanStart", replacement: "confirmed = now", test: "object/bucketconfig:TestOutageOfAnotherSetFailsNoLookup",
 	},
 	{
 		name: "listing-of-unmarked-revisions", directory: "kv/client", function: "needsHolder",
