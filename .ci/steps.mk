@@ -3,7 +3,7 @@
 # These have timeouts in real time, or delay a step that has. The other steps get only the processor time that these leave.
 real_time_steps := build build-static build-releases test rollback newest-haproxy race race-healing-processes race-servers regression-scenarios open-bug-scenarios
 background_steps := lint-go lint-python typecheck-python build-race build-simulation race-healing race-virtual-time transfer \
-	mutations-by-tests mutations-by-seeds slot-move-seeds machine-move-seeds seeds determinism vet tidy format-go
+	mutations-by-tests mutations-by-seeds slot-move-seeds machine-move-seeds seeds version-seeds determinism vet tidy format-go
 steps := $(real_time_steps) $(background_steps)
 
 core_count := $(shell nproc)
@@ -39,7 +39,8 @@ race-healing race-virtual-time: build-race
 slot-move-seeds: build-simulation
 seeds: slot-move-seeds
 machine-move-seeds: seeds
-determinism: machine-move-seeds
+version-seeds: machine-move-seeds
+determinism: version-seeds
 mutations-by-seeds: build-simulation
 endif
 
@@ -146,6 +147,10 @@ slot-move-seeds:
 
 machine-move-seeds:
 	scripts/simulate.sh run 40 2000000
+
+version-seeds:
+	scripts/simulate.sh run 2 5000000
+	scripts/simulate.sh run 50 3000000
 
 determinism:
 	scripts/simulate.sh verify 20

@@ -23,6 +23,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [An authorization expires on the holder's clock](expiry-of-authorizations.md)
 - [A model of object versions](model-of-versions.md)
 - [Object versions in the record protocol](versions.md)
+- [Checking histories of versions](checker-of-versions.md)
 
 ## Disk storage
 

@@ -51,7 +51,11 @@ func computeLifetimes(operations []*Operation) ([]*lifetime, error) {
 		case op.Kind == Remove:
 			l.removals = append(l.removals, op)
 		case op.Kind == SetTag:
-			l.tags = append(l.tags, Assignment[string]{op.Tag, op.Call, op.getLatestEffect(), op.Outcome == Succeeded})
+			tag := Assignment[string]{Value: op.Tag, Call: op.Call, Return: op.Return, IsAcknowledged: op.Outcome == Succeeded}
+			if !tag.IsAcknowledged {
+				tag.Return = min(op.Finality, op.Deadline)
+			}
+			l.tags = append(l.tags, tag)
 		}
 	}
 	lifetimes := slices.SortedFunc(maps.Values(byID), func(a, b *lifetime) int { return cmp.Compare(a.ID, b.ID) })

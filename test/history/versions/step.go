@@ -95,6 +95,9 @@ func listSteps(operations []*Operation, lifetimes []*lifetime, modeChanges []Mod
 			if op.Kind == Write && slices.Equal(change.modes, []Mode{Enabled}) && !unattributedETags[op.ETag] {
 				continue // The last listing would show its version.
 			}
+			if span.start > span.end {
+				continue // It may never apply.
+			}
 		case op.Kind == Write:
 			if change.modes, err = selectMode(op, change.modes); err != nil {
 				return nil, err
@@ -112,6 +115,9 @@ func listSteps(operations []*Operation, lifetimes []*lifetime, modeChanges []Mod
 // selectMode returns the mode that an acknowledged write has reported.
 func selectMode(write *Operation, possible []Mode) ([]Mode, error) {
 	mode := cmp.Or(map[string]Mode{"": Off, NullID: Suspended}[write.ID], Enabled)
+	if mode == Off && write.ETag != "" && slices.Contains(possible, Suspended) {
+		mode = Suspended // S3 names no version in that response, and the effect is the same.
+	}
 	if !slices.Contains(possible, mode) {
 		return nil, fmt.Errorf("%v was made with versioning=%s, expected one of %v", write, mode, possible)
 	}

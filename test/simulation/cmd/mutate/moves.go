@@ -13,6 +13,10 @@ func listAllMutations() []mutation {
 		m.firstSeed += firstMoveSeed
 		all = append(all, m)
 	}
+	for _, m := range versionMutations {
+		m.firstSeed += firstVersionSeed
+		all = append(all, m)
+	}
 	return all
 }
 
