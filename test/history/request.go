@@ -165,8 +165,10 @@ func (a *response) classifyOutcome(permittedCodes []string) (isPermitted bool) {
 	var failure struct{ Code, Message string }
 	_ = xml.Unmarshal(a.body, &failure) // The body is empty after HEAD, and may be truncated.
 	switch {
-	case a.status == http.StatusNotFound && (failure.Code == "NoSuchKey" || failure.Code == ""):
+	case a.status == http.StatusNotFound && (failure.Code == "NoSuchKey" || failure.Code == "NoSuchVersion" || failure.Code == ""):
 		a.outcome = NotFound
+	case a.status == http.StatusMethodNotAllowed && a.header.Get(deleteMarkerHeader) == "true":
+		a.outcome = Succeeded
 	case a.status == http.StatusPreconditionFailed:
 		a.outcome = PreconditionFailed
 	default:
