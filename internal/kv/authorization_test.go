@@ -93,3 +93,26 @@ func TestUnauthorizedOverwriteFailsNoOtherWriteOfItsKey(t *testing.T) {
 		require.NoError(t, writes.Wait())
 	})
 }
+
+// A freeze that preceded the request would be unknown until a peer has answered a later message.
+func TestGatewayThatHoldsTheKeyHearsFromAPeerBeforeItTrustsAnAuthorization(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key := record.Key{Name: "Key"}
+		holder := c.Nodes[0].Records.FindHolder(key)
+		records := c.Nodes[holder].Records
+		writeText(t, records, key, "older")
+		for peer := range c.Nodes {
+			c.Network.SetLink(c.Address(peer), c.Address(holder), memnet.Link{Delay: 20 * time.Millisecond})
+		}
+		time.Sleep(time.Millisecond)
+		_, err := records.Write(beginAuthorizedRequest(t, c, holder, 10*time.Millisecond), key, record.Write{Delete: true})
+		require.ErrorIs(t, err, sendtime.ErrUnauthorized)
+		requireText(t, c, key, "older")
+
+		c.Network.Pause(c.Address((holder + 1) % 4))
+		startTime := time.Now()
+		_, err = records.Write(beginAuthorizedRequest(t, c, holder, time.Hour), key, record.Write{Delete: true})
+		require.NoError(t, err)
+		require.Less(t, time.Since(startTime), 100*time.Millisecond)
+	})
+}

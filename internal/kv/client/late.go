@@ -117,16 +117,25 @@ func (w *ClientWrite) isFresh() bool { return w == nil || w.getRemainingFreshnes
 func (r *route) limitWriteTime(ctx context.Context, request *forward.Request) error {
 	if r.write == nil {
 		request.ExpiresAt = r.client.clock.Now() + ticketLifetime
-		return limitToAuthorization(ctx, sendtime.FindRequest(ctx), request)
+		return r.limitToAuthorization(ctx, sendtime.FindRequest(ctx), request)
 	}
 	if err := r.write.limitRequest(ctx, r, request); err != nil {
 		return err
 	}
-	return limitToAuthorization(ctx, r.write.request, request)
+	return r.limitToAuthorization(ctx, r.write.request, request)
 }
 
 // limitToAuthorization makes request expire before a revocation that this server has missed must take effect.
-func limitToAuthorization(ctx context.Context, sender *sendtime.Request, request *forward.Request) error {
+func (r *route) limitToAuthorization(ctx context.Context, sender *sendtime.Request, request *forward.Request) error {
+	if sender == nil || sender.Authorizer == nil {
+		return nil
+	}
+	// As its own holder, a server that was frozen with its clock could commit before it has heard from any peer.
+	if r.set.Servers[r.holder] == r.set.Transport.Self() {
+		if err := r.set.ConfirmClock(ctx, sender.GetLastReadTime()); err != nil {
+			return err
+		}
+	}
 	validUntil, err := sender.RenewAuthorization(ctx)
 	request.ExpiresAt = min(request.ExpiresAt, validUntil)
 	return err

@@ -31,11 +31,8 @@ func (unauthorizedError) Error() string {
 
 func (unauthorizedError) Unwrap() error { return record.ErrTooLate }
 
-// RenewAuthorization returns the time until which a write of r may apply, or ErrUnauthorized. It accepts a nil receiver.
+// RenewAuthorization returns the time until which a write of r may apply, or ErrUnauthorized. It requires an Authorizer.
 func (r *Request) RenewAuthorization(ctx context.Context) (validUntil time.Duration, err error) {
-	if r == nil || r.Authorizer == nil {
-		return NoDeadline, nil
-	}
 	if validUntil, err = r.Authorizer.RenewAuthorization(ctx); err != nil {
 		return 0, fmt.Errorf("%w: %v", ErrUnauthorized, err)
 	}

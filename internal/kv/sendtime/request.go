@@ -78,6 +78,9 @@ func (r *Request) GetHeaderAge() time.Duration {
 	return max(r.arrival.GetHeaderAge()-r.arrival.GetFrozenTime(), 0)
 }
 
+// GetLastReadTime returns the value of stall.Monitor.Now at which the latest bytes of the request were read.
+func (r *Request) GetLastReadTime() time.Duration { return r.body.getSummary().lastReadAt }
+
 // HasWaitedTooLong reports whether the request is no longer fresh by this server's own measurement.
 func (r *Request) HasWaitedTooLong() bool { return r.arrival.Age() >= protocol.FreshnessLimit }
 

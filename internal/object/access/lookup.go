@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/base/fair"
 	"skerry/internal/base/stall"
 )
 
@@ -87,6 +88,7 @@ func (s *KeyStore) lookUpEntry(ctx context.Context, id string) (*Key, error) {
 			return key, nil // age is wrong, because the wall clock was set back.
 		}
 		s.requestRefresh()
+		fair.ReleasePermit(ctx)
 		var monitorDeadline <-chan time.Time
 		if isMonitor {
 			monitorDeadline = time.After(monitorTimeout - s.stalls.ReadInstant().Sub(arrival))

@@ -17,6 +17,10 @@ var credentialMutations = []mutation{
 		original: "used.readAt.GetMonitorTime()", replacement: "s.stalls.Now()", test: "object/access:TestServerThatIsCutOffRejectsTheSessionOfADeletedRole",
 	},
 	{
+		name: "clock-of-own-holder", directory: "cluster/quorum", function: "ConfirmClock",
+		replacement: "return nil", test: "kv:TestGatewayThatHoldsTheKeyHearsFromAPeerBeforeItTrustsAnAuthorization",
+	},
+	{
 		name: "role-is-no-key", directory: "object/access", function: "LookupKey",
 		original: "key.Role == 0", replacement: "false", test: "object/access:TestRoleIsNoAccessKey",
 	},
