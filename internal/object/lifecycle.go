@@ -51,6 +51,8 @@ type LifecyclePass struct {
 	scans []lifecycleScan
 	// partialKey is set while the pass is among the versions of one key. A resumed pass repeats that key.
 	partialKey versionCursor
+	// removedVersionCount describes the last page.
+	removedVersionCount int
 	// isRetry is set if a deletion of the next page has failed already.
 	isRetry bool
 }
@@ -151,7 +153,7 @@ func (p *LifecyclePass) ExpirePage(ctx context.Context) (deleted []LifecycleDele
 	if err != nil {
 		return nil, err
 	}
-	firstErr = page.decodeErr
+	firstErr, p.removedVersionCount = page.decodeErr, 0
 	for batch := range slices.Chunk(page.expired, recordio.MaxConcurrency) {
 		deletions, err := p.deleteBatch(ctx, batch)
 		if errors.Is(err, errRulesChanged) {
@@ -159,6 +161,9 @@ func (p *LifecyclePass) ExpirePage(ctx context.Context) (deleted []LifecycleDele
 			return deleted, firstErr
 		}
 		deleted = append(deleted, deletions...)
+		for _, deletion := range deletions {
+			p.removedVersionCount += len(deletion.RemovedVersionIDs)
+		}
 		firstErr = cmp.Or(firstErr, err)
 		if err != nil && len(deletions) == 0 {
 			return deleted, firstErr // The rules could not be confirmed, so no later key could be deleted either.

@@ -25,6 +25,11 @@ type versionCursor struct {
 	visitedCount int
 }
 
+// HasRemovedVersions reports whether the last page has removed at least half a page of versions.
+func (p *LifecyclePass) HasRemovedVersions() bool {
+	return p.removedVersionCount >= codec.MaxPageEntries/2
+}
+
 // addVersionScans adds nothing for an unversioned bucket, whose keys would otherwise be listed twice.
 func (p *LifecyclePass) addVersionScans(ctx context.Context) error {
 	prefixes := p.rules.ListVersionPrefixes()

@@ -39,6 +39,8 @@ const (
 type Pass interface {
 	// ExpirePage deletes the expired objects or uploads of the next page.
 	ExpirePage(ctx context.Context) error
+	// HasRemovedVersions reports whether the last page has removed many versions. Such work is in proportion to the clients' writes, and must keep up with them.
+	HasRemovedVersions() bool
 	// GetPosition returns the start of the next page, or "" if no page remains.
 	GetPosition() string
 	// Resume makes a new pass continue at the position of an earlier one. It ignores "".
@@ -210,10 +212,14 @@ func (s *Scheduler) advanceJob(ctx context.Context, j *job) {
 	step := s.options.Pacer.BeginStep(ctx, j.set)
 	err := s.expirePage(ctx, j)
 	var delay time.Duration
-	if err == nil {
+	switch {
+	case err == nil && j.pass.HasRemovedVersions():
+		// If this delayed the next pass, each would have more to remove, until a day of versions remained.
+		step.ThrottleDiskTime()
+	case err == nil:
 		j.worked += step.MeasureCost()
 		step.Throttle()
-	} else {
+	default:
 		s.reportFailure(ctx, fmt.Errorf("bucket %q in set=%d: %w", j.bucket, j.set, err))
 		j.failures.addFailure(fmt.Errorf("set=%d: %w", j.set, err))
 		j.hasPassFailed = true
