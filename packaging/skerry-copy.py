@@ -455,10 +455,15 @@ def open_object(bucket: Bucket, key: str, version_id: str | None = None) -> Iter
             download.body.close()
 
 
+@dataclass(frozen=True)
+class Upload:
+    etag: str
+    version_id: str  # empty if the response names none
+
+
 def upload_object(
     bucket: Bucket, key: str, parts: Iterator[bytes], headers: dict[str, str], tags: dict[str, str], condition: dict[str, str] | None = None
-) -> str:
-    """Returns the version ID, if the bucket has versioning."""
+) -> Upload:
 
     def compute_md5(part: bytes) -> str:
         return base64.b64encode(hashlib.md5(part, usedforsecurity=False).digest()).decode()
@@ -472,7 +477,7 @@ def upload_object(
     first_part = next(parts, b"")
     if len(first_part) < MIN_PART_BYTES:
         response = client.put_object(Bucket=bucket.name, Key=key, Body=first_part, ContentMD5=compute_md5(first_part), Metadata=headers | condition)
-        return response.get("VersionId", "")
+        return Upload(response["ETag"], response.get("VersionId", ""))
     upload_id = client.create_multipart_upload(Bucket=bucket.name, Key=key, Metadata=headers)["UploadId"]
     try:
         etags = {number: upload_part(number, part) for number, part in enumerate(itertools.chain([first_part], parts), 1)}
@@ -484,7 +489,7 @@ def upload_object(
             MultipartUpload={"Parts": [{"PartNumber": number, "ETag": etag} for number, etag in etags.items()]},
             Metadata=condition,
         )
-        return str(completion.get("VersionId", ""))
+        return Upload(str(completion["ETag"]), str(completion.get("VersionId", "")))
     except BaseException:
         with contextlib.suppress(*EXPECTED_ERRORS):
             client.abort_multipart_upload(Bucket=bucket.name, Key=key, UploadId=upload_id)
@@ -872,13 +877,15 @@ def back_up_object(source: Bucket, backup: Bucket, key: str, listed: ListedObjec
         record = Record(key, original.get_fingerprint(listed), headers=original.headers, tags=original.tags)
         headers, tags = (original.headers, original.tags) if has_metadata else ({}, {})
         try:
-            version_id = upload_object(backup, stored_key, original.read_parts(), headers, tags)
+            upload = upload_object(backup, stored_key, original.read_parts(), headers, tags)
         except ClientError as error:
             if not has_metadata or get_http_status(error) not in (400, 403, 501):
                 raise
             # The store has narrower limits for metadata or tags than Skerry. The restore takes them from the manifest.
             original.body.close()
             return back_up_object(source, backup, key, listed, has_metadata=False)
+    # Skerry sends the headers of a slow completion before its version exists.
+    version_id = upload.version_id or backup.client.head_object(Bucket=backup.name, Key=stored_key, IfMatch=upload.etag).get("VersionId", "")
     if version_id in ("", "null"):
         raise CopyError(f"{backup} stored the object without a version")
     return Result("copied", replace(record, version_id=version_id, stored_key="" if stored_key == key else stored_key))

@@ -1,9 +1,11 @@
 package object_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"skerry/internal/kv/protocol"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
+	"skerry/internal/object/lifecycle"
 	"skerry/internal/server"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/testobject"
@@ -143,42 +146,35 @@ func TestExpirationAddsAMarkerThatOutlastsTheVersions(t *testing.T) {
 	})
 }
 
-func TestRulesNeverRemoveAVersionThatIsCurrentAgainOrHasLostItsTag(t *testing.T) {
-	testobject.Run(t, func(f *testobject.Fixture) {
-		require.NoError(f, f.Writer.Buckets.SetVersioning(f.Ctx, testobject.Bucket, protocol.VersioningEnabled))
-		roundsByWriteCount := map[int]int{}
-		for round := range 2 * testobject.RaceRoundCount {
-			key := fmt.Sprintf("%02d", round)
-			f.PutObject(key, []byte("oldest"))
-			require.NoError(f, f.Writer.Objects.SetObjectTags(f.Ctx, testobject.Bucket, key, temporaryTags))
-			putVersions(f, key, 2)
-			time.Sleep(2 * time.Second)
-			ids := listVersionIDs(f)[key]
-			setRules(f, formatRules("<And><Prefix>"+key+"</Prefix>"+temporaryFilter+"</And>", formatNoncurrentAction(0, 1)))
-			pass := beginPass(f, key)
-			expire := func() error {
-				deleted, err := pass.ExpirePage(f.Ctx)
-				roundsByWriteCount[len(deleted)]++
-				return err
-			}
-			// A nil result shows that the change has preceded any removal.
-			change := func() error {
-				return testobject.GetError(f.Writer.Objects.SetVersionTags(f.Ctx, testobject.Bucket, key, ids[2], nil))
-			}
-			if round%2 == 0 {
-				change = func() error {
-					entries := []object.DeleteEntry{{Key: key, VersionID: ids[0]}, {Key: key, VersionID: ids[1]}}
-					results, err := f.Writer.Objects.DeleteObjects(f.Ctx, testobject.Bucket, entries, runImmediately)
-					assert.NoError(f, errors.Join(append(results, err)...))
-					return testobject.GetError(f.Writer.Objects.StatObject(f.Ctx, testobject.Bucket, key))
+func TestRulesKeepAVersionThatChangesAfterTheListing(t *testing.T) {
+	for name, change := range map[string]func(f *testobject.Fixture, ids []string) error{
+		"no change": nil,
+		"loses its tag": func(f *testobject.Fixture, ids []string) error {
+			return testobject.GetError(f.Writer.Objects.SetVersionTags(f.Ctx, testobject.Bucket, "key", ids[2], nil))
+		},
+		"becomes current": func(f *testobject.Fixture, ids []string) error {
+			entries := []object.DeleteEntry{{Key: "key", VersionID: ids[0]}, {Key: "key", VersionID: ids[1]}}
+			results, err := f.Writer.Objects.DeleteObjects(f.Ctx, testobject.Bucket, entries, runImmediately)
+			return errors.Join(append(results, err)...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runVersioned(t, func(f *testobject.Fixture, _ func(int)) {
+				f.PutObject("key", []byte("oldest"))
+				require.NoError(f, f.Writer.Objects.SetObjectTags(f.Ctx, testobject.Bucket, "key", temporaryTags))
+				putVersions(f, "key", 2)
+				time.Sleep(2 * time.Second)
+				ids := listVersionIDs(f)["key"]
+				setRules(f, lifecycle.AppendAuthor(formatRules(temporaryFilter, formatNoncurrentAction(0, 1)), "author"))
+				pass := beginPass(f, "key")
+				if change != nil { // The check runs between the listing and the removal.
+					pass.CheckAuthor = func(context.Context, string, string, *lifecycle.Configuration) error { return change(f, ids) }
 				}
-			}
-			results := f.RunRace(8*time.Millisecond, expire, change)
-			require.NoError(f, results[0])
-			if results[1] == nil {
-				f.RequireSelection(object.GetRequest{Key: key, VersionID: ids[2]}, []byte("oldest"))
-			}
-		}
-		assert.Len(f, roundsByWriteCount, 2, "the rounds must cover both orders")
-	})
+				deleted, err := pass.ExpirePage(f.Ctx)
+				require.NoError(f, err)
+				assert.Equal(f, change == nil, len(deleted) == 1)
+				assert.Equal(f, change != nil, slices.Contains(listVersionIDs(f)["key"], ids[2]))
+			})
+		})
+	}
 }

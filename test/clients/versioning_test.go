@@ -3,6 +3,7 @@ package clients_test
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -168,9 +169,13 @@ func TestBackupToAnotherSkerryRestoresTheChosenTime(t *testing.T) {
 	require.NoError(t, err)
 	var key admin.Key
 	require.NoError(t, json.Unmarshal(output, &key))
+	// The response lacks the header if a completion takes long.
+	proxyURL := newSession(t, backupCluster, "other").interceptOnce(matchRequest(http.MethodPost, "parts", "uploadId"), func(response *http.Response) {
+		response.Header.Del("X-Amz-Version-Id")
+	})
 	skerry.prelude = skerry.cluster.DefineCopyScript(map[string]string{"skerry": skerry.endpoint})
 	_, err = skerry.runShell(fmt.Sprintf(`printf '[profile backup]\nendpoint_url = %s\naws_access_key_id = %s\naws_secret_access_key = %s\n' >> "$AWS_CONFIG_FILE"`,
-		backupCluster.Endpoints[0], key.AccessKey, key.SecretKey))
+		proxyURL, key.AccessKey, key.SecretKey))
 	require.NoError(t, err)
 
 	// The source has versions too, of which a backup copies the current ones.
