@@ -89,6 +89,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Permissions and logs that fail safely](access-and-logs.md)
 - [Proving that a copy is equal](migration-and-backup.md)
 - [CORS and lifecycle rules](bucket-rules.md)
+- [Versions in the S3 API, their expiry, and the restore of a bucket](versions-for-users.md)
 - [Many buckets, uploads and parts](large-counts.md)
 - [One cache for bucket configurations](bucket-configuration.md)
 - [Removing the records of deleted buckets](deleted-buckets.md)
