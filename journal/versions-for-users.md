@@ -26,7 +26,7 @@ A thousand versions a second are 86 million a day. Three things would each have 
 - **Listing the versions that are too young.** With `NoncurrentDays`, every pass would list one or two days of them: 86,000 pages or more. Times ascend with IDs,
   and a listing can start at any ID, so a binary search of at most 128 listings of one entry finds the first that can be due.
 - **The delay between passes,** which was a thousand times the work of the last. With removals counted, each pass would have more to remove than the one before,
-  until only midnight started one. Pages that mostly remove versions no longer count, and are paced by their disk time alone.
+  until only midnight started one. Pages that remove 32 or more versions with each write no longer count, and have a duty cycle of 0.5.
 
 Amazon requires `NoncurrentDays`. Skerry, like MinIO, accepts `NewerNoncurrentVersions` alone, because a day of one such manifest of 16 KiB is 1.4 TB.
 

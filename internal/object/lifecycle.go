@@ -51,8 +51,8 @@ type LifecyclePass struct {
 	scans []lifecycleScan
 	// partialKey is set while the pass is among the versions of one key. A resumed pass repeats that key.
 	partialKey versionCursor
-	// removedVersionCount describes the last page.
-	removedVersionCount int
+	// These describe the last page.
+	removedVersionCount, writeCount int
 	// isRetry is set if a deletion of the next page has failed already.
 	isRetry bool
 }
@@ -153,7 +153,7 @@ func (p *LifecyclePass) ExpirePage(ctx context.Context) (deleted []LifecycleDele
 	if err != nil {
 		return nil, err
 	}
-	firstErr, p.removedVersionCount = page.decodeErr, 0
+	firstErr, p.removedVersionCount, p.writeCount = page.decodeErr, 0, len(page.expired)
 	for batch := range slices.Chunk(page.expired, recordio.MaxConcurrency) {
 		deletions, err := p.deleteBatch(ctx, batch)
 		if errors.Is(err, errRulesChanged) {

@@ -25,9 +25,10 @@ type versionCursor struct {
 	visitedCount int
 }
 
-// HasRemovedVersions reports whether the last page has removed at least half a page of versions.
-func (p *LifecyclePass) HasRemovedVersions() bool {
-	return p.removedVersionCount >= codec.MaxPageEntries/2
+// HasRemovedInBulk reports whether the last page has removed at least half a page of versions, with many in each write.
+func (p *LifecyclePass) HasRemovedInBulk() bool {
+	const minVersionsPerWrite = 32
+	return p.removedVersionCount >= max(codec.MaxPageEntries/2, p.writeCount*minVersionsPerWrite)
 }
 
 // addVersionScans adds nothing for an unversioned bucket, whose keys would otherwise be listed twice.

@@ -70,6 +70,9 @@ func applyRules(f *testobject.Fixture, actions string) (pageCount, writeCount in
 		deleted, err := pass.ExpirePage(f.Ctx)
 		require.NoError(f, err)
 		writeCount += len(deleted)
+		if len(deleted) == 1 {
+			require.Equal(f, len(deleted[0].RemovedVersionIDs) >= 500, pass.HasRemovedInBulk())
+		}
 	}
 	return pageCount, writeCount
 }

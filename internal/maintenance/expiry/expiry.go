@@ -31,6 +31,8 @@ const (
 	idleFactor      = 1000
 	minPassInterval = time.Minute
 	day             = 24 * time.Hour
+	// bulkDutyCycle paces the removal of a hot key's versions, which falls behind its writers at the duty cycle of a busy set.
+	bulkDutyCycle = 0.5
 	// warningInterval limits the log during an outage, in which every job fails.
 	warningInterval = 10 * time.Minute
 )
@@ -39,8 +41,8 @@ const (
 type Pass interface {
 	// ExpirePage deletes the expired objects or uploads of the next page.
 	ExpirePage(ctx context.Context) error
-	// HasRemovedVersions reports whether the last page has removed many versions. Such work is in proportion to the clients' writes, and must keep up with them.
-	HasRemovedVersions() bool
+	// HasRemovedInBulk reports whether the last page has removed many versions with few writes. That costs a small part of the writes that added them.
+	HasRemovedInBulk() bool
 	// GetPosition returns the start of the next page, or "" if no page remains.
 	GetPosition() string
 	// Resume makes a new pass continue at the position of an earlier one. It ignores "".
@@ -213,9 +215,9 @@ func (s *Scheduler) advanceJob(ctx context.Context, j *job) {
 	err := s.expirePage(ctx, j)
 	var delay time.Duration
 	switch {
-	case err == nil && j.pass.HasRemovedVersions():
+	case err == nil && j.pass.HasRemovedInBulk():
 		// If this delayed the next pass, each would have more to remove, until a day of versions remained.
-		step.ThrottleDiskTime()
+		step.ThrottleToShare(func() float64 { return bulkDutyCycle })
 	case err == nil:
 		j.worked += step.MeasureCost()
 		step.Throttle()

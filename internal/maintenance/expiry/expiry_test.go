@@ -30,7 +30,7 @@ func (emptyPass) GetPosition() string { return "" }
 
 func (emptyPass) Resume(string) {}
 
-func (emptyPass) HasRemovedVersions() bool { return false }
+func (emptyPass) HasRemovedInBulk() bool { return false }
 
 func TestManyIdleBucketsAreScannedOnceUntilMidnight(t *testing.T) {
 	const bucketCount = 10_000
@@ -99,7 +99,7 @@ func (removingPass) ExpirePage(context.Context) error {
 	return nil
 }
 
-func (removingPass) HasRemovedVersions() bool { return true }
+func (removingPass) HasRemovedInBulk() bool { return true }
 
 func TestRemovalOfVersionsDoesNotDelayTheNextPass(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
