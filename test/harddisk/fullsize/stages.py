@@ -170,8 +170,9 @@ class Stages:
         self.machine.set_delay(True)
 
     def run_comparison(self) -> None:
-        self.modify_replaced_disk("deleting cursors", "forget", CATCH_UP_STATE_NAME)
-        self.measure_pipeline("comparison", self.options.comparison_seconds, begin_healing=lambda: self.machine.start_servers([REPLACED_SERVER]))
+        for number in range(1, self.options.repeats + 1):
+            self.modify_replaced_disk("deleting cursors", "forget", CATCH_UP_STATE_NAME)
+            self.measure_pipeline(f"comparison-{number}", self.options.comparison_seconds, begin_healing=lambda: self.machine.start_servers([REPLACED_SERVER]))
 
     def run_records(self) -> None:
         self.begin_stage("replacing the disk")
