@@ -36,6 +36,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Disk: index block size, and 50 million records](disk-index-blocks.md)
 - [Index: compression and packed rows](index-compression.md)
 - [Index: when it exceeds the memory](index-beyond-memory.md)
+- [Index: staying in the page cache](index-residency.md)
 - [Disk lifecycle and the cluster state](disk-lifecycle.md)
 - [Disk: writes that neither block nor read the index](disk-overlay.md)
 - [Disk: one seek per commit](disk-prewritten-log.md)
@@ -45,6 +46,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Disk: reading the index before serving](disk-index-preload.md)
 - [Disk: one I/O scheduler](disk-scheduler.md)
 - [Sharing a hard disk by measured time](disk-time-shares.md)
+- [Giving a rebuild's sources less to do](disk-deadlines.md)
 - [An own log, with Pebble only as its index](own-log.md)
 
 ## Extents
