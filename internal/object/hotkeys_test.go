@@ -46,8 +46,8 @@ func (w *hotWriter) heatKey(key string) {
 	}
 }
 
-func (w *hotWriter) isStoredInline(key string, data []byte) bool {
-	require.NoError(w, w.putBody(key, testobject.NewBody(data), object.Condition{}))
+func (w *hotWriter) isStoredInline(key string, data []byte, condition object.Condition) bool {
+	require.NoError(w, w.putBody(key, testobject.NewBody(data), condition))
 	w.RequireContent(key, data)
 	value, err := w.Reader.Records.Get(w.Ctx, w.Reader.Objects.LocateObject(testobject.Bucket, key), false)
 	require.NoError(w, err)
@@ -58,10 +58,12 @@ func TestOnlyHotKeysStoreLargerBodiesInline(t *testing.T) {
 	testobject.Run(t, func(f *testobject.Fixture) {
 		w, data := &hotWriter{Fixture: f}, f.GenerateData(object.MaxHotBytes+1)
 		w.heatKey("hot")
-		require.False(f, w.isStoredInline("cold", data[:object.MaxInlineBytes+1]))
-		require.False(f, w.isStoredInline("hot", data))
-		require.True(f, w.isStoredInline("hot", data[:object.MaxInlineBytes+1]))
-		require.True(f, w.isStoredInline("hot", data[1:]))
+		overwrite, update := object.Condition{}, object.Condition{IfMatch: "*"}
+		require.False(f, w.isStoredInline("cold", data[:object.MaxInlineBytes+1], overwrite))
+		require.False(f, w.isStoredInline("hot", data[:object.MaxHotBytes/2+1], overwrite))
+		require.True(f, w.isStoredInline("hot", data[:object.MaxHotBytes/2], overwrite))
+		require.False(f, w.isStoredInline("hot", data, update))
+		require.True(f, w.isStoredInline("hot", data[1:], update))
 		require.EqualValues(f, 2, w.inlineCount.Load(), "each inline body needs credits")
 
 		for index := range f.Cluster.Nodes {
@@ -81,13 +83,14 @@ func TestKeyCoolsDown(t *testing.T) {
 		w := &hotWriter{Fixture: f}
 		w.heatKey("key")
 		time.Sleep(decay.Window / 2)
-		require.False(f, w.isStoredInline("key", f.GenerateData(object.MaxInlineBytes+1)))
+		require.False(f, w.isStoredInline("key", f.GenerateData(object.MaxInlineBytes+1), object.Condition{}))
 	})
 }
 
 func TestInvalidBodyOfAHotKeyChangesNothing(t *testing.T) {
 	testobject.Run(t, func(f *testobject.Fixture) {
 		w, data := &hotWriter{Fixture: f}, f.GenerateData(object.MaxHotBytes)
+		condition := object.Condition{IfMatch: "*"}
 		f.PutObject("key", []byte("old"))
 		w.heatKey("key")
 		size := int64(len(data))
@@ -99,11 +102,11 @@ func TestInvalidBodyOfAHotKeyChangesNothing(t *testing.T) {
 				{Reader: bytes.NewReader(data), Size: size, ContentMD5: make([]byte, 16)},
 				{Reader: io.MultiReader(bytes.NewReader(data), iotest.ErrReader(io.ErrClosedPipe)), Size: size},
 			} {
-				require.Error(f, w.putBody("key", body, object.Condition{}))
+				require.Error(f, w.putBody("key", body, condition))
 			}
 		}
 		f.RequireContent("key", []byte("old"))
-		require.True(f, w.isStoredInline("key", data))
+		require.True(f, w.isStoredInline("key", data, condition))
 	})
 }
 

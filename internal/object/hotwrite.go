@@ -9,11 +9,17 @@ import (
 	"skerry/internal/object/reference"
 )
 
+// Unconditional overwrites are not serial, so their bytes limit them. Above maxHotOverwriteBytes, extents write fewer.
+const maxHotOverwriteBytes = 512 << 10
+
 // beginHotWrite decides whether the body of request is stored inline although it exceeds MaxInlineBytes, because
 // the key name is overwritten so often that its space does not matter. The caller must call end after the write.
 func (s *Store) beginHotWrite(request *PutRequest, name string) (end func()) {
-	size := request.Body.Size
-	isEligible := request.AdmitInline != nil && size > MaxInlineBytes && size <= MaxHotBytes
+	size, maxSize := request.Body.Size, int64(MaxHotBytes)
+	if request.Condition == (Condition{}) {
+		maxSize = maxHotOverwriteBytes
+	}
+	isEligible := request.AdmitInline != nil && size > MaxInlineBytes && size <= maxSize
 	// A bucket with versions would keep every body.
 	if !isEligible || s.buckets.PeekVersioning(request.Bucket).Mode != protocol.VersioningOff ||
 		!s.hot.writes.countRequest(name) || !s.hot.buffers.TryAcquire(size) {
