@@ -53,6 +53,7 @@ The first line of an entry says whether its decision is current, superseded or r
 
 - [Popular objects from memory](extent-read-cache.md)
 - [A contended key above the inline limit](contended-uploads.md)
+- [One more byte: hot keys above the inline limit](size-cliffs.md)
 - [Containers instead of a file per shard](extent-containers.md)
 - [A disk that fails during an upload or a read](extent-failover.md)
 - [Extent layout: unit size, shard count and throughput](extent-layout.md)
@@ -105,6 +106,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [The packages of the object layer](object-packages.md)
 - [One fair queue](fair-queue.md)
 - [Credits from the disks](disk-credits.md)
+- [A bulk load of tiny objects, and their deletion](bulk-load.md)
 - [Admission control](s3-admission.md)
 - [Throughput far beyond saturation](overload-collapse.md)
 - [Idle and slow connections](s3-connections.md)

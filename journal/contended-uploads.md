@@ -1,6 +1,6 @@
 # A contended key above the inline limit
 
-Status: current.
+Status: current, but a hot key is now [stored inline](size-cliffs.md) up to 1 MiB. That entry also shows that the update rates here are twice too high.
 
 **Problem.** 300 clients update one manifest with GET and `If-Match`. At 129 KiB they achieved 4% of the updates that they did at 128 KiB. The disks wrote 139 MB for each,
 because every loser made its shards durable before the commit refused it. The garbage of such a key also grew without a bound.
