@@ -132,6 +132,9 @@ func (w *Window) GetHoldTime() time.Duration {
 	return w.holdTime
 }
 
+// HasWaiters reports whether a call of Acquire is waiting.
+func (w *Window) HasWaiters() bool { return w.bytes.GetOccupancy().QueuedCount > 0 }
+
 // ListUsage is fair.Semaphore.ListUsage.
 func (w *Window) ListUsage() []fair.Usage { return w.bytes.ListUsage() }
 
