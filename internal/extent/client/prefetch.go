@@ -1,16 +1,20 @@
 package client
 
 import (
+	"math"
 	"slices"
 
 	"skerry/internal/extent"
 	"skerry/internal/extent/fetch"
-	"skerry/internal/extent/message"
 	"skerry/internal/storage/container"
 )
 
-// maxPrefetchSize is a group of 8 MiB parts. Each hard disk reads its 2 MiB of them with one seek.
-const maxPrefetchSize = container.GroupLength * maxEagerSize
+const (
+	// maxPrefetchSize is a group of 8 MiB parts. Each hard disk reads its 6 MB of them with one seek.
+	maxPrefetchSize = container.GroupLength * maxEagerSize
+	// maxShardPrefetchSize shortens the prefetches of a narrow code. It keeps a degraded read within message.MaxReadSize.
+	maxShardPrefetchSize = 6 << 20
+)
 
 // prefetch is a run of consecutive object bytes that one gatherer obtains.
 type prefetch struct {
@@ -74,12 +78,13 @@ func ChooseProbeLength(extents []extent.Extent, offset, length int64) int64 {
 	return int64(probe.size)
 }
 
-// takeGroup moves whole stripes into p, up to the end of a group of adjacent parts.
-func (c *rangeCursor) takeGroup(p *prefetch, initialSet int) {
+// takeGroup moves whole stripes into p, up to the end of a group of adjacent parts, or until p has targetSize bytes.
+func (c *rangeCursor) takeGroup(p *prefetch, initialSet, targetSize int) {
 	set := c.seekExtent().ResolveSet(initialSet)
+	targetSize = min(targetSize, c.seekExtent().DataShards*maxShardPrefetchSize)
 	for {
-		c.takeSpan(p, message.MaxReadSize, message.MaxReadSize)
-		if c.remaining == 0 || p.size >= maxPrefetchSize {
+		c.takeSpan(p, math.MaxInt, math.MaxInt)
+		if c.remaining == 0 || p.size >= targetSize {
 			return
 		}
 		next := c.seekExtent()
