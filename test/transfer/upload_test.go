@@ -1,10 +1,12 @@
 package transfer
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"skerry/internal/base/fair"
+	"skerry/internal/base/histogram"
 	"skerry/internal/base/worker"
 	"skerry/internal/object"
 	"skerry/internal/object/multipart"
@@ -231,4 +234,48 @@ func (c *cluster) sampleUtilization() (stop func() string) {
 		close(stopped)
 		return <-result
 	}
+}
+
+// TestAbandonedRanges is a closed loop of clients that leave an open-ended range after its first bytes.
+func TestAbandonedRanges(t *testing.T) {
+	runCluster(t, testnode.Options{ServerCount: serverCount}, func(c *cluster) {
+		const clientCount, duration = 64, 10 * time.Second
+		data := c.loadSet(0, 0, 16)
+		c.enableDelays()
+		var requestCount, refusalCount atomic.Int64
+		var latencies histogram.Recorder
+		startTime := time.Now()
+		worker.RunConcurrently(make([]int, clientCount), clientCount, func(index, _ int) {
+			for random := rand.New(rand.NewPCG(*seed, uint64(index))); time.Since(startTime) < duration; requestCount.Add(1) {
+				requestTime := time.Now()
+				byteRange := &object.Range{First: random.Int64N(partsPerFile*partSize - rangeSize), Last: -1}
+				request := object.GetRequest{Bucket: bucket, Key: data.fileKeys[random.IntN(len(data.fileKeys))], Range: byteRange}
+				found, err := c.selectGateway(random.IntN(serverCount)).Objects.GetObject(c.t.Context(), request)
+				if err == nil {
+					ctx, cancel := context.WithCancel(c.t.Context())
+					err = found.WriteBody(ctx, &abandoningWriter{cancel: cancel})
+					cancel()
+				}
+				if isRetryable(err) {
+					refusalCount.Add(1)
+					time.Sleep(retryDelay)
+				}
+				latencies.Add(time.Since(requestTime))
+			}
+		})
+		t.Logf("%d ranges/s, %d refusals, p99 %v", requestCount.Load()/int64(duration.Seconds()), refusalCount.Load(), latencies.Drain().Quantile(0.99))
+	})
+}
+
+// abandoningWriter calls cancel one round trip after rangeSize bytes.
+type abandoningWriter struct {
+	cancel func()
+	size   int
+}
+
+func (w *abandoningWriter) Write(b []byte) (int, error) {
+	if w.size += len(b); w.size >= rangeSize {
+		time.AfterFunc(time.Millisecond, w.cancel)
+	}
+	return len(b), nil
 }
