@@ -12,6 +12,7 @@ import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/clock"
 	extentclient "skerry/internal/extent/client"
+	"skerry/internal/format/errcode"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
@@ -144,12 +145,14 @@ func (o *Object) WriteBody(ctx context.Context, w io.Writer) error {
 func (o *Object) writeExtents(ctx context.Context, w io.Writer) error {
 	extents := o.store.extents
 	initialSet := o.store.layout.Current().LocateInitialSet(o.bucket, o.key)
+	mayProbe := o.isOpenEnded
 	for offset, end := o.Offset, o.Offset+o.Length; offset < end; {
 		next, err := o.extentMap.FindSpan(offset, end-offset)
 		if err != nil {
 			return err
 		}
-		isProbe := offset == o.Offset && o.isOpenEnded
+		isProbe := mayProbe
+		mayProbe = false
 		if isProbe {
 			next.Length = extentclient.ChooseProbeLength(next.Extents, next.Offset, next.Length)
 		}
@@ -161,7 +164,11 @@ func (o *Object) writeExtents(ctx context.Context, w io.Writer) error {
 			defer release()
 		}
 		startTime := time.Now()
-		if err := extents.Read(ctx, initialSet, next.Extents, next.Offset, next.Length, w); err != nil {
+		err = extents.Read(ctx, initialSet, next.Extents, next.Offset, next.Length, w)
+		if isProbe && next.Length < o.Length && errors.Is(err, errcode.Overloaded) {
+			continue // A busy disk refuses small reads, but lets a download wait. Nothing has been written.
+		}
+		if err != nil {
 			return err
 		}
 		offset += next.Length

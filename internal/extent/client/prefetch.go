@@ -68,7 +68,8 @@ func (c *rangeCursor) takeSpan(p *prefetch, targetSize, maxSize int) {
 // ChooseProbeLength returns how much of a range to read for a client that may want only its start: as much
 // as one small read supplies, and at least one block. The parameters are those of Client.Read.
 func ChooseProbeLength(extents []extent.Extent, offset, length int64) int64 {
-	if length <= maxSmallSize {
+	// The rest after a probe must not be a small read, which a busy disk can refuse when the response has begun.
+	if length <= 2*maxSmallSize {
 		return length
 	}
 	cursor, probe := rangeCursor{extents: extents, offset: offset, remaining: length}, &prefetch{}
