@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Protocol
 
-from processes import sleep
+from processes import sleep, wait_until
 
 Report = dict[str, Any]
 Counters = collections.Counter[str]
@@ -16,7 +16,7 @@ Counters = collections.Counter[str]
 # The pipeline has fewer keys than in the scenario cold, so that they load in seconds.
 PIPELINE = "pipeline --keys 20000 --size 1KiB-64KiB --manifests 28 --files 4 --file-size 128MiB"
 WARM_UP_SECONDS = 8
-EXTRA_MEMORY_GIB = {"stream": 40, "puts": 32, "overload": 40, "parts": 24, "copy": 8, "completion": 8}
+EXTRA_MEMORY_GIB = {"stream": 40, "puts": 32, "overload": 40, "parts": 24, "copy": 8, "completion": 8, "garbage": 32}
 # Garbage collection and the writeback of metadata follow a load.
 SETTLE_SECONDS = 10
 GIB_PART_COUNT = 128
@@ -34,6 +34,8 @@ class Cluster(Protocol):
     def set_delay(self, is_enabled: bool) -> None: ...
     def evict_all_files(self) -> None: ...
     def get_counters(self) -> list[Counters]: ...
+    def get_free_bytes(self) -> int: ...
+    def set_duty_cycle(self, duty_cycle: float | None) -> None: ...
     def start_generator(self, arguments: str) -> Process: ...
     def wait_for_report(self, generator: Process) -> Report: ...
     def run_generator(self, arguments: str) -> Report: ...
@@ -178,4 +180,34 @@ def run_completion(cluster: Cluster, rate: int | None) -> Report:
         return measure_beside_pipeline(cluster, rate, measure_completion)
 
 
-SCENARIOS = {"stream": run_stream, "puts": run_puts, "parts": run_parts, "overload": run_overload, "copy": run_copy, "completion": run_completion}
+def run_garbage(cluster: Cluster, _: int | None, object_count: int = 6000) -> Report:
+    """Objects of 1 MiB are overwritten. The rate is that at which their space returns, from 10 to 80%, at the lowest default duty cycle."""
+    load = f"get --keys {object_count} --size 1MiB --clients 64 --phase load"
+    initial_free_bytes = cluster.get_free_bytes()
+    cluster.run_generator(load)
+    version_bytes = initial_free_bytes - cluster.get_free_bytes()
+    cluster.set_duty_cycle(0.1)
+    cluster.run_generator(load)
+    cluster.set_delay(True)
+    overwrite_time = time.monotonic()
+
+    def wait_for_space(ratio: float) -> float:
+        wait_until(lambda: initial_free_bytes - cluster.get_free_bytes() <= (2 - ratio) * version_bytes, 900, f"{ratio:.0%} of the space")
+        return time.monotonic()
+
+    start_time, end_time = wait_for_space(0.1), wait_for_space(0.8)
+    cluster.set_delay(False)
+    cluster.set_duty_cycle(None)
+    rates = {"first_seconds": round(start_time - overwrite_time, 1), "objects_per_second": round(0.7 * object_count / max(end_time - start_time, 0.1))}
+    return summarize_run(cluster, rates, [])
+
+
+SCENARIOS = {
+    "garbage": run_garbage,
+    "stream": run_stream,
+    "puts": run_puts,
+    "parts": run_parts,
+    "overload": run_overload,
+    "copy": run_copy,
+    "completion": run_completion,
+}
