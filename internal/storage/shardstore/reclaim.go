@@ -110,7 +110,6 @@ func (s *Store) beginReclamations() []container.Reclamation {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.allocator.ExpireGroups(expiryTime)
-	s.staging.ExpireGroups(time.Now())
 	return s.allocator.BeginReclamations()
 }
 

@@ -59,7 +59,6 @@ type Store struct {
 	// during another call of tables, or during I/O.
 	mutex     sync.Mutex
 	allocator container.Allocator
-	staging   container.Staging[WholeShard]
 	cadence   container.Cadence
 	// createdCount is the number of containers that this run has activated.
 	createdCount int

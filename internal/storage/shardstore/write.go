@@ -236,14 +236,7 @@ func (s *Store) PutExtent(id ExtentID, parent, data []byte, priority scheduler.C
 func (s *Store) PutExtents(priority scheduler.Class, shards ...WholeShard) error {
 	if priority == scheduler.Bulk && len(shards) == 1 {
 		defer s.trackUpload(shards[0].ID)()
-		if shards[0].PartNumber > 0 && s.volume.IsRotating() {
-			return s.putPart(shards[0])
-		}
 	}
-	return s.putShards(priority, shards)
-}
-
-func (s *Store) putShards(priority scheduler.Class, shards []WholeShard) error {
 	writers := make([]*ExtentWriter, 0, len(shards))
 	defer func() {
 		for _, w := range writers {
