@@ -34,7 +34,7 @@ type NewShard struct {
 }
 
 func (n *NewShard) getSequence() container.Sequence {
-	if n.PartNumber <= 0 || n.isBatched {
+	if n.PartNumber <= 0 {
 		return container.Sequence{}
 	}
 	return container.Sequence{ID: binary.BigEndian.Uint64(n.ID[:]), Index: n.PartNumber - 1}
