@@ -59,6 +59,8 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Extent layout: unit size, shard count and throughput](extent-layout.md)
 - [Objects of 128 KiB to 8 MiB](extent-medium-objects.md)
 - [The seeks of uploads and deletions](extent-write-seeks.md)
+- [Fewer seeks for uploads](upload-seeks.md)
+- [Fewer seeks for downloads](download-seeks.md)
 - [Slow clients, paused gateways and absent servers](extent-slow-clients.md)
 - [Uploads that do not depend on the slowest server](extent-spare-shards.md)
 - [Streams on hard disks, and one large file](extent-streams.md)

@@ -1,6 +1,6 @@
 # Credits from the disks
 
-Status: current.
+Status: current. [Fewer seeks for uploads](upload-seeks.md) continues its sections on seeks and copies.
 
 ## Problem
 
