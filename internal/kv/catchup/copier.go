@@ -15,6 +15,7 @@ import (
 	"skerry/internal/base/inflight"
 	"skerry/internal/base/wire"
 	"skerry/internal/format/diskset"
+	"skerry/internal/format/recordname"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/message"
@@ -141,8 +142,8 @@ type repairJob struct {
 
 // addMissing plans the copy of a revision that the local disk lacks. One that must not be copied is
 // queued instead, so that a recovery supersedes it unless its write is still in flight.
-func (j *repairJob) addMissing(revision *message.Candidate, found *sources) {
-	if revision.IsMarked() || found.describe().MayBeCommitted(revision.Disks) {
+func (j *repairJob) addMissing(revision *message.Candidate, found *sources, trustsMark bool) {
+	if revision.IsMarked() && trustsMark || found.describe().MayBeCommitted(revision.Disks) {
 		j.missing = append(j.missing, revision)
 	} else if j.failure.Err == nil {
 		j.failure = repairqueue.Failure{Err: errUncommitted, Revision: revision.Revision, IsUnmarked: true}
@@ -238,7 +239,8 @@ func (c *Copier) planRepairs(ctx context.Context, keys []*message.ScannedKey, fo
 			}
 			for _, revision := range job.Candidates {
 				if !coversRevision(local[index], revision.Revision, 0) {
-					job.addMissing(revision, found)
+					// A row is marked while it is in flight. A voting disk copies it from few peers only when it repeats the key.
+					job.addMissing(revision, found, verifyShards || !c.voter.IsVoting() || !recordname.IsRow(key.Key))
 				} else if !coversRevision(local[index], revision.Revision, revision.Flags&revisioned.Marked) {
 					if err := c.store.Mark(key.Key, revision.Revision); err != nil {
 						return nil, err
