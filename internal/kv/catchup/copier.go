@@ -286,6 +286,9 @@ func (c *Copier) readLocalRecords(ctx context.Context, keys []*message.ScannedKe
 func (c *Copier) installBatch(ctx context.Context, jobs []*repairJob, found *sources, mode repairMode) error {
 	for _, job := range jobs {
 		for _, revision := range slices.Backward(job.missing) {
+			if mode == copyMissing && c.hasReceivedRow(job.Key, revision.Revision) {
+				continue
+			}
 			err := c.installRevision(ctx, job, revision, found)
 			if errors.Is(err, disk.ErrFull) && mode == verifyAndCopy {
 				// The key waits in the queue. A later one may be a repair that frees space, which the disk accepts.
@@ -297,6 +300,16 @@ func (c *Copier) installBatch(ctx context.Context, jobs []*repairJob, found *sou
 		job.ReleaseShards()
 	}
 	return c.store.Sync(ctx)
+}
+
+// hasReceivedRow reports whether key is a row that has arrived since its copy was planned. That copy
+// would count as missed by the peers to which the row was on its way too.
+func (c *Copier) hasReceivedRow(key string, revision revisioned.Revision) bool {
+	if !c.voter.IsVoting() || !recordname.IsRow(key) {
+		return false
+	}
+	records, _ := c.store.Get(key)
+	return coversRevision(records, revision, 0)
 }
 
 // installRevision stores this disk's shard of revision. If the revision cannot be
