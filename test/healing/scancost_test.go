@@ -106,3 +106,26 @@ func TestSweepOfHardDisksUsesItsDutyCycleOfDiskTime(t *testing.T) {
 		assert.InEpsilon(f, dutyCycle, diskTime.Seconds()/time.Since(startTime).Seconds(), 0.2)
 	})
 }
+
+func TestLateSweepExceedsTheDutyCycle(t *testing.T) {
+	options := testnode.Options{ServerCount: 4, HasHardDisks: true, IsSparse: true, Heal: heal.Settings{SweepCycle: time.Second}}
+	runSimulation(t, options, func(f *fixture) {
+		for index := range 150 {
+			f.putObject(fmt.Sprint("large/", index), fileExtentSize)
+		}
+		pacer := f.cluster.Nodes[damagedServer].Pacer
+		serveClients := func(duration time.Duration) {
+			for startTime := time.Now(); time.Since(startTime) < duration; time.Sleep(100 * time.Millisecond) {
+				pacer.ObserveClientLatency(time.Millisecond)
+			}
+		}
+		const duration = 20 * time.Second
+		serveClients(duration)
+		startDiskTime := f.getStore(damagedServer).GetDiskTime(fair.Sweep)
+		serveClients(duration)
+		share := (f.getStore(damagedServer).GetDiskTime(fair.Sweep) - startDiskTime).Seconds() / duration.Seconds()
+		f.Logf("share=%.2f", share)
+		assert.Greater(f, share, 1.5*pacer.DutyCycle(0))
+		assert.Less(f, share, 3.3*pacer.DutyCycle(0))
+	})
+}

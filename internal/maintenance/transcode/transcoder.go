@@ -8,6 +8,7 @@ package transcode
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"skerry/internal/base/clock"
@@ -74,8 +75,13 @@ func (t *Transcoder) RunStep(ctx context.Context) (time.Duration, error) {
 	}
 	ctx = fair.WithOwner(ctx, fair.Move)
 	step := t.BeginStep(ctx)
-	limits := local.PageLimits{MaxScannedCount: pageSize, MaxSelectedCount: local.ExtentMapBatchSize}
-	names, nextName, err := local.ScanRecordPage(t.Store, t.scan.GetNextName(), limits, t.isCandidate)
+	var names []string
+	nextName, err := t.Store.ScanPage(t.scan.GetNextName(), pageSize, func(name string, revisions []revisioned.Record) bool {
+		if t.isCandidate(name, revisions) {
+			names = append(names, strings.Clone(name))
+		}
+		return len(names) < local.ExtentMapBatchSize
+	})
 	extentMaps := t.ReadExtentMaps(ctx, names)
 	step.Throttle()
 	if err != nil {

@@ -40,19 +40,16 @@ func (s *Store) ListInLogOrder(ctx context.Context, from uint64, maxCount int, s
 			keys = slices.Delete(keys, maxCount, len(keys))
 		}
 	}
-	for start, hasMore := "", true; hasMore; {
-		hasMore = false
-		err := s.Scan(start, "", func(key string, records []revisioned.Record) (string, bool) {
+	for start, hasMore := "", true; hasMore; hasMore = start != "" {
+		start, err = s.ScanPage(start, keysPerView, func(key string, records []revisioned.Record) bool {
+			scannedCount.Add(1)
 			if position := records[0].Location.Position; position >= from && position < end {
 				keys = append(keys, LocatedKey{Key: strings.Clone(key), Position: position})
 			}
 			if len(keys) > maxCount+maxCount/4 {
 				keepFirst()
 			}
-			if hasMore = scannedCount.Add(1)%keysPerView == 0; hasMore {
-				start = key + "\x00"
-			}
-			return "", !hasMore
+			return true
 		})
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, false, err
