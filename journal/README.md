@@ -68,6 +68,7 @@ The first line of an entry says whether its decision is current, superseded or r
 ## Healing
 
 - [Catching up with 50 million records](catch-up.md)
+- [Copying 50 million records in two hours](bulk-copy.md)
 - [Finding unreferenced extents](heal-garbage-collection.md)
 - [Rebuilding on hard disks](heal-hard-disks.md)
 - [One repair queue, and healing that nothing single can stop](heal-one-queue.md)
@@ -77,6 +78,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Client reads beside a rebuild, and the last gaps in its rate](heal-read-priority.md)
 - [Decoding repairs at the sources](repair-at-sources.md)
 - [One pacer, and progress from the remaining work](one-pacer.md)
+- [Pacing scans by disk time](disk-time-pacing.md)
 
 ## Peer transport
 
