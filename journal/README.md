@@ -101,6 +101,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [One cache for bucket configurations](bucket-configuration.md)
 - [Removing the records of deleted buckets](deleted-buckets.md)
 - [Expired access keys](expired-keys.md)
+- [Temporary credentials without stored state](temporary-credentials.md)
 - [Bucket usage and quotas](bucket-usage.md)
 - [A coordinator for each quota](quota-coordinator.md)
 - [Storing and caching access keys](object-access-keys.md)

@@ -27,7 +27,28 @@ and the check before each write operation.
 
 **Wrong guess.** The rule seemed to serve only keys. It also refused a presigned URL that had expired during a freeze, so the authorizer checks that expiry too, by the corrected clock.
 
+## A frozen gateway that is its own holder
+
+I assumed that the deadline covers a machine that is frozen with its clock, because a holder on another server judges it by a clock that kept running.
+`TestFrozenServerAppliesNoWriteOfAnEndedSession` disproved that in 2 of 8 runs. For one key in `n` the gateway is the holder, and under a partition lock it commits without any earlier round.
+It then applied a presigned PUT that was sent 4 s after the deletion of its role. The old rule could not have seen that freeze either. A signature in the header usually hides the bug,
+because a signing time in the server's future forces a read.
+
+| Option | Result |
+|---|---|
+| Read the key first | An index lookup, and possibly a seek, for 6% of all writes, which would move their p99 |
+| Do so only for presigned and anonymous requests | The client chooses its signing time |
+| Let the disks enforce the deadline | The holder's own disk has the frozen clock, and a recovery can choose its revision |
+| **Ask two peers for a clock sample, and wait for the first echo** | Chosen: `quorum.Set.ConfirmClock`. The transport had that frame, so the previous release answers it |
+
+It costs one round trip without a disk for one write in `n`, unless an echo has arrived since the request's last byte. The test then passed 10 of 10 runs.
+`TestGatewayThatHoldsTheKeyHearsFromAPeerBeforeItTrustsAnAuthorization` is deterministic, and detects the mutation `clock-of-own-holder`.
+
+**What remains.** A holder can stall between its check and its messages to the disks. That write had arrived while it was authorized, and a read of its key through another holder fences it.
+
+## Tests
+
 Two tests of freezes passed only through that rule, with a "newer" write that had the same time as the request. `TestWriteFromBeforeAFreezeIsRefused` now writes it after the freeze,
 and `TestFreezeIsNotTakenForTheLeadOfAClientsClock` gets its first refusal from `MustBeFresh`. Both still detect their mutations.
 
-**Tests.** `TestHolderEnforcesTheExpiryOfAnAuthorization`, `TestWriteThatMeetsAFreezeNeedsANewAuthorization`, the scenario above, and the mutations `authorization-at-commit` and `expiry-of-authorization`.
+New are `TestHolderEnforcesTheExpiryOfAnAuthorization`, `TestWriteThatMeetsAFreezeNeedsANewAuthorization`, the scenario above, and the mutations `authorization-at-commit` and `expiry-of-authorization`.
