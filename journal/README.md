@@ -102,6 +102,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Removing the records of deleted buckets](deleted-buckets.md)
 - [Expired access keys](expired-keys.md)
 - [Temporary credentials without stored state](temporary-credentials.md)
+- [Bucket policies without a new single point of failure](bucket-policies.md)
 - [Bucket usage and quotas](bucket-usage.md)
 - [A coordinator for each quota](quota-coordinator.md)
 - [Storing and caching access keys](object-access-keys.md)

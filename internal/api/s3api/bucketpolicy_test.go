@@ -4,8 +4,12 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,8 +17,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/api/admission"
+	"skerry/internal/api/audit"
 	"skerry/internal/api/s3api"
 	"skerry/internal/api/sigv4"
+	"skerry/internal/base/fair"
 	"skerry/internal/object/access"
 	"skerry/internal/object/access/policy"
 	"skerry/internal/object/bucketconfig"
@@ -239,4 +246,39 @@ func TestLifecycleRulesNeedAndKeepTheirAuthorsPermission(t *testing.T) {
 	f.putPolicy(formatStatement("Deny", "*", "s3:DeleteObject", "bucket/raw/*", ""))
 	require.Eventually(t, func() bool { return !isAnnounced() }, waitTimeout, pollInterval)
 	f.sendRequest("PUT /bucket?lifecycle", rules).expectStatus(accessDenied)
+}
+
+func TestPolicyChangesFailNoWriteOfAVersionedBucket(t *testing.T) {
+	root := newFixture(t, s3api.Options{}).withRootKey()
+	root.sendRequest("PUT /bucket?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>").expectStatus("200")
+	const roundCount = 5
+	for round := range roundCount {
+		root.putPolicy(formatStatement("Deny", "*", "s3:GetObject", fmt.Sprint("bucket/embargo", round), ""))
+		root.putObject("key", "data")
+	}
+	assert.Len(t, root.sendRequest("GET /bucket?versions", "").findTexts("Version/VersionId"), roundCount)
+	root.sendRequest("GET /bucket?versioning", "").expectTexts("Status", "Enabled")
+}
+
+func TestAnonymousRequestIsAuditedAndHasOneOwner(t *testing.T) {
+	t.Parallel()
+	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
+	outputs, err := audit.OpenFiles(directory, "server", 128<<20, logger)
+	require.NoError(t, err)
+	log, controller := audit.NewLog(audit.Options{Outputs: outputs, Logger: logger}), admission.NewController(admission.Options{})
+	t.Cleanup(log.Close)
+	f := newFixture(t, s3api.Options{Audit: log, Admission: controller})
+	f.putObject("key", "data")
+	f.removePublicAccessBlock()
+	f.putPolicy(formatStatement("Allow", "*", "s3:GetObject", "bucket/*", ""))
+	require.Eventually(t, func() bool {
+		f.withSigner(nil).sendRequest("GET /bucket/key", "").expectBody("data")
+		return slices.ContainsFunc(controller.ListUsage(), func(resource admission.ResourceUsage) bool {
+			return slices.ContainsFunc(resource.Owners, func(usage fair.Usage) bool { return usage.Owner == fair.Anonymous })
+		})
+	}, waitTimeout, pollInterval)
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+		lines, _ := os.ReadFile(filepath.Join(directory, "server.unauthenticated.jsonl"))
+		assert.Regexp(attempt, `"authenticated":false,"operation":"GetObject","bucket":"bucket","key":"key","status":200`, string(lines))
+	}, waitTimeout, pollInterval)
 }
