@@ -59,6 +59,8 @@ if it finds a document. Limiting only the creation of entries would not do: 65,0
 Wildcards were compiled to regular expressions, one more for each action pattern, and a session policy is parsed on the request path. They are now matched directly; a seeded test compares both.
 Three statements take 44 µs to parse and 0.6 µs to evaluate, in one run on a busy machine. Evaluation took 0.7 µs before, so it has gained nothing measurable.
 
+The cost for `pipeline` is in [temporary-credentials.md](temporary-credentials.md). `FuzzParse` ran 1.1 million inputs in 90 s through the three parsers, and found nothing.
+
 ## Quotas
 
 The watcher's table also carries the limits, which replaces each server's scan of all sets every 5 s: at 48 servers and 36 sets, 346 scans of a set per second become 48 (calculated).

@@ -18,8 +18,15 @@ resource "aws_s3_bucket" "dataset" {
   tags          = { project = "reference" }
 }
 
+resource "aws_s3_bucket_versioning" "dataset" {
+  bucket = aws_s3_bucket.dataset.id
+  versioning_configuration {
+    status = "Enabled"
+  }
+}
+
 resource "aws_s3_bucket_public_access_block" "dataset" {
-  bucket                  = aws_s3_bucket.dataset.id
+  bucket                  = aws_s3_bucket_versioning.dataset.bucket
   block_public_acls       = true
   ignore_public_acls      = true
   block_public_policy     = false
