@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/base/fair"
+	"skerry/internal/storage/pagecache"
 	"skerry/internal/storage/scheduler"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -58,8 +59,10 @@ func (d *recordingDevice) SyncData() error {
 	return nil
 }
 
-// IsCached implements pagecache.Model.
+var _ pagecache.Model = (*recordingDevice)(nil)
+
 func (d *recordingDevice) IsCached(int64, int) bool { return false }
+func (d *recordingDevice) MarkUsed(int64, int)      {}
 
 func (d *recordingDevice) Evict(offset, size int64) {
 	d.evicted = append(d.evicted, Range{Offset: offset, Size: size})
