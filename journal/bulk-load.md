@@ -83,4 +83,15 @@ With 36 sets, a request has under two keys for each holder and set, so bundles s
 A bundle takes 4 KiB of credit for each key. That can exceed a gateway's whole window, which admits one large request alone. So while the disks report a compaction debt,
 the keys go one by one, at the rate that the credits allow. `TestBatchesDoNotOutrunCompaction` checks that rate against a fixed supply. No run has combined it with a full disk.
 
-In `test/load`, 6,400 deletions on modelled hard disks take about 0.25 s, and the pipeline's worst p99 over them and their purge is 49 ms.
+## Hard disks
+
+The cleanup of `test/load` has requests of 100 keys, and passed with whole bundles. With 40 requests of 1,000 keys it did not. One run each, on modelled disks and without CPU time:
+
+| Keys in a bundle | Deletion, s | The pipeline's worst p99 in the first 3 s, ms | Including the purge |
+|---|--:|--:|--:|
+| No bundles | 3.4 | 67 | 58 |
+| 1,000 | 0.6 | **200** | **161** |
+| **64, one after another** | 1.3 | 76 | 68 |
+
+The gateways send their bundles before any disk has reported that it is write-bound, and a window admits one large request alone. So a server with hard disks keeps each bundle within the credit that needs no grant.
+Those save less CPU time, by an amount that is not measured. The scenario `cleanup` has not run on the emulator since.

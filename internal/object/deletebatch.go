@@ -21,6 +21,9 @@ import (
 // StepRunner calls step, which writes keyCount keys of set, when the load of the cluster allows it. It may refuse a step of several keys.
 type StepRunner func(ctx context.Context, set, keyCount int, step func(context.Context) error) error
 
+// smallBundleSize is what the admission of a server accepts for hard disks.
+const smallBundleSize = 64
+
 // batchDeletion is one call of DeleteObjects. Its slices have an element for each entry.
 type batchDeletion struct {
 	store    *Store
@@ -80,7 +83,7 @@ func (d *batchDeletion) deleteBundle(ctx context.Context, set int, indexes []int
 		results = d.store.records.WriteBundle(ctx, writes, record.Write{Delete: true, Versioning: versioning})
 		return nil
 	}) != nil {
-		return indexes
+		return append(remaining, d.deleteSmallBundles(ctx, set, bundled)...)
 	}
 	for position, result := range results {
 		switch index := bundled[position]; result.Outcome {
@@ -91,6 +94,20 @@ func (d *batchDeletion) deleteBundle(ctx context.Context, set int, indexes []int
 			d.recordOutage(index, result.Err)
 		case protocol.Applied:
 		}
+	}
+	return remaining
+}
+
+// deleteSmallBundles is deleteBundle for indexes that were refused as one step.
+func (d *batchDeletion) deleteSmallBundles(ctx context.Context, set int, indexes []int) (remaining []int) {
+	if len(indexes) <= smallBundleSize {
+		return indexes
+	}
+	for chunk := range slices.Chunk(indexes, smallBundleSize) {
+		if d.findOutage(chunk[0]).Load() == nil {
+			chunk = d.deleteBundle(ctx, set, chunk)
+		}
+		remaining = append(remaining, chunk...)
 	}
 	return remaining
 }

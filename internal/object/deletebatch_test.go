@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,16 +70,22 @@ func TestDeleteObjectsTakesOneRoundForAllKeys(t *testing.T) {
 	}
 }
 
-func TestDeleteObjectsFallsBackToSingleKeys(t *testing.T) {
-	testobject.Run(t, func(f *testobject.Fixture) {
-		require.NoError(f, deleteEntries(f, createEntries(f, "", 50), func(ctx context.Context, _, keyCount int, step func(context.Context) error) error {
-			if keyCount > 1 {
-				return fair.ErrOverloaded
-			}
-			return step(ctx)
-		}))
-		requireEmptyListing(f, "")
-	})
+func TestDeleteObjectsDividesRefusedSteps(t *testing.T) {
+	const entryCount = 150
+	for maxKeyCount, expectedStepCount := range map[int]int{1: entryCount, 64: 3} {
+		testobject.RunWithOptions(t, testnode.Options{ServerCount: 4}, func(f *testobject.Fixture) {
+			var stepCount atomic.Int64
+			require.NoError(f, deleteEntries(f, createEntries(f, "", entryCount), func(ctx context.Context, _, keyCount int, step func(context.Context) error) error {
+				if keyCount > maxKeyCount {
+					return fair.ErrOverloaded
+				}
+				stepCount.Add(1)
+				return step(ctx)
+			}))
+			require.EqualValues(f, expectedStepCount, stepCount.Load())
+			requireEmptyListing(f, "")
+		})
+	}
 }
 
 // Each round repeats some keys, reads and overwrites others meanwhile, and pauses or disconnects a server at a random time.

@@ -164,6 +164,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	n.Admission = admission.NewController(admission.Options{
 		MaxRequests: cluster.S3.MaxRequests, MaxBufferedBytes: int64(cluster.Memory.RequestBuffers),
 		NewWriteWindow: func(set int) *credit.Window { return admission.NewWriteWindow(n.Transport, n.Sets.Get(set)) },
+		HasHardDisks:   n.hasHardDisks,
 	})
 	credit.Serve(n.Transport, n.Sets, rpc.GrantRecordCredit, n.getRecordSupply)
 	n.Expiry = expiry.NewScheduler(expiry.Options{
@@ -205,6 +206,15 @@ func NewNode(options NodeOptions) (*Node, error) {
 	})
 	n.Expiry.Start()
 	return n, nil
+}
+
+func (n *Node) hasHardDisks() bool {
+	for set := range n.Layout.Current().Sets {
+		if store := n.Replicas.Store(set); store != nil && store.IsRotating() {
+			return true
+		}
+	}
+	return false
 }
 
 func (n *Node) getRecordSupply(set int) (credit.Supply, error) {

@@ -18,6 +18,9 @@ const (
 	batchStepWeight = 4
 	// keysPerStep keys of a bundle count as one step, because they share their messages and commits.
 	keysPerStep = 4
+	// maxHardDiskStepKeys fit the credit that needs no grant. Larger steps of all gateways would write a burst
+	// that delays the small requests of a hard disk before it can restrict its supply. See journal/bulk-load.md.
+	maxHardDiskStepKeys = baseWriteBytes / writeOverheadBytes
 	// Running and queued steps take at most 1/batchSlotDivisor of the slots. Nothing refuses a
 	// step, so more of them would form a backlog that gets their owner's small requests refused.
 	batchSlotDivisor = 2
@@ -31,8 +34,11 @@ func (t *Ticket) AdmitBatch(ctx context.Context, keyCount int) (err error) {
 }
 
 // RunBatchStep runs a step of an admitted batch that writes keyCount keys of set, unless ctx ends first.
-// While the set's compaction is behind, it refuses several keys with fair.ErrOverloaded: they could exceed the whole window.
+// It returns fair.ErrOverloaded if the keys must be divided into smaller steps.
 func (c *Controller) RunBatchStep(ctx context.Context, set, keyCount int, step func(context.Context) error) error {
+	if keyCount > maxHardDiskStepKeys && c.hasHardDisks != nil && c.hasHardDisks() {
+		return fair.ErrOverloaded
+	}
 	// The set comes first, so that the steps that wait for a slow set hold no slot.
 	queues, stepCount := c.getSetQueues(set), int64((keyCount+keysPerStep-1)/keysPerStep)
 	setPermit, err := queues.batchSteps.AcquireAdmitted(ctx, stepCount)
@@ -41,6 +47,7 @@ func (c *Controller) RunBatchStep(ctx context.Context, set, keyCount int, step f
 	}
 	defer setPermit.Release()
 	if queues.writes != nil {
+		// While compaction is behind, several keys could exceed the whole window.
 		if keyCount > 1 && queues.writes.GetHoldTime() > 0 {
 			return fair.ErrOverloaded
 		}

@@ -85,3 +85,12 @@ func TestBatchStepsAreLimitedPerSet(t *testing.T) {
 		assert.Zero(t, controller.Stats())
 	})
 }
+
+func TestHardDisksGetOnlySmallBundles(t *testing.T) {
+	for _, hasHardDisks := range []bool{false, true} {
+		controller := NewController(Options{HasHardDisks: func() bool { return hasHardDisks }})
+		step := func(context.Context) error { return nil }
+		assert.NoError(t, controller.RunBatchStep(t.Context(), 0, 64, step))
+		assert.Equal(t, hasHardDisks, controller.RunBatchStep(t.Context(), 0, 65, step) != nil)
+	}
+}
