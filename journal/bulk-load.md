@@ -61,7 +61,9 @@ My first allowance was 512 bytes of garbage for every record. That also raised t
   With 6 million keys in 64 ascending sequences it wrote 3.7: each checkpoint still spans the whole index. Only tiered compaction would change that, which Pebble lacks.
 - On a device, pre-writing doubles the log's 300 bytes. Appending instead would hide them from our counter, but by calculation the filesystem's journal writes as much for groups of 12 KB.
 
-The rate on 16 machines is not measured here. On emulated hard disks it is the number of clients over the latency of a commit.
+**On 16 machines both targets are missed.** Three runs gave 26,300, 27,000 and 29,100 PUTs a second, and wrote 976 bytes a record, or 4.2 for each stored one.
+The median took 36 to 47 ms, but the p99 2.1 to 3.5 s. The machines were 12 to 56% idle, and one lost half of its cores to other tenants. Clients that accumulate at that holder would explain the rate, but that is not shown.
+On emulated hard disks the rate is the number of clients over the latency of a commit.
 
 ## Bundles
 
