@@ -67,4 +67,6 @@ Writing each version's row at once would double the space of all current version
 
 - A version that a crashed holder left as an entry is healed and protected from collection, but the usage omits it until the key's next write or sweep.
 - Removing versions with extents makes one disk list all shards of that key, every 5 s at most. Adding versions does not.
+- If more than the parity count of disks lose the current body, writes of that key get 503 until that version is removed by its ID.
+  A head that is undecidable cannot be replaced at all, because that would drop the versions in it.
 - Older versions are not transcoded, and rows are not packed in the index like objects.

@@ -93,3 +93,42 @@ func TestImportOfARowFromBeforeAPurgeIsRefused(t *testing.T) {
 		require.NoError(t, importRow(set.View.State().PurgeFloor))
 	})
 }
+
+func TestKeyIsWritableAfterTheRemovalOfALostVersion(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		node := c.Nodes[0]
+		require.NoError(t, node.Buckets.CreateBucket(t.Context(), moveBucket))
+		require.NoError(t, node.Buckets.SetVersioning(t.Context(), moveBucket, protocol.VersioningEnabled))
+		putText := func(text string) (string, error) {
+			body := object.Body{Reader: strings.NewReader(text), Size: int64(len(text))}
+			info, err := node.Objects.PutObject(t.Context(), object.PutRequest{Bucket: moveBucket, Key: "key", Body: body})
+			return info.VersionID, err
+		}
+		_, err := putText("older")
+		require.NoError(t, err)
+		lostID, err := putText("lost")
+		require.NoError(t, err)
+		time.Sleep(2 * time.Second)
+		key := node.Objects.LocateObject(moveBucket, "key")
+		for _, server := range c.Nodes {
+			server.Records.ReleaseIdleLocks()
+			store := server.Replicas.Store(key.Set)
+			records, err := store.Get(key.Name)
+			require.NoError(t, err)
+			lost := records[0]
+			lost.Revision.Sequence++
+			lost.Flags = lost.Flags&^revisioned.HasBody | revisioned.NoShard
+			_, err = store.Put(key.Name, lost, nil, nil)
+			require.NoError(t, err)
+		}
+		time.Sleep(time.Second)
+		_, err = putText("refused")
+		require.ErrorIs(t, err, record.ErrUnavailable, "the write would have to keep the lost version")
+
+		_, err = node.Objects.DeleteVersion(t.Context(), moveBucket, object.DeleteEntry{Key: "key", VersionID: lostID})
+		require.NoError(t, err)
+		requireText(t, c, key, "older")
+		_, err = putText("newer")
+		require.NoError(t, err)
+	})
+}

@@ -55,7 +55,7 @@ func (k *keyState) findBase(held *heldLock) *record.State {
 
 // loadKeptVersions precedes applyWrites. It loads the versions that the writes of batch may keep.
 func (k *keyState) loadKeptVersions(held *heldLock, batch []*operation) error {
-	if held.isUndecided() || held.latest.HasData() {
+	if held.isUndecided() || held.latest.HasData() || len(batch) == 1 && discardsAllData(batch[0], held.latest) {
 		return nil
 	}
 	mayKeepVersion := slices.ContainsFunc(batch, func(op *operation) bool {
@@ -65,6 +65,18 @@ func (k *keyState) loadKeptVersions(held *heldLock, batch []*operation) error {
 		return nil
 	}
 	return k.loadLatest(held, batch)
+}
+
+// discardsAllData reports whether op removes the only version whose body head has. A key
+// can thus be written again after that body is lost, and the removal saves a seek.
+func discardsAllData(op *operation, head *record.State) bool {
+	if op.Kind != forward.Write || head.GetStoredSize() != head.DataSize {
+		return false
+	}
+	return slices.ContainsFunc(op.Write.Removals, func(removal record.Removal) bool {
+		value, location := head.LocateVersion(removal.ID)
+		return removal == record.Removal{ID: removal.ID} && location == record.VersionIsInHead && value.Version.ID == head.Version.ID
+	})
 }
 
 // repeatsTooMuchLocked reports whether a further commit would repeat too many entries of those in flight.

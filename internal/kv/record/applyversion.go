@@ -82,8 +82,8 @@ func applyToVersions(previous *State, history History, change Change) (_ State, 
 	if err := change.checkConditions(previous, history); err != nil {
 		return State{}, Result{}, err
 	}
-	if history.IsUndecided || !previous.HasData() {
-		panic(fmt.Sprintf("write of a version after revision=%v with isUndecided=%v hasData=%v", previous.Revision, history.IsUndecided, previous.HasData()))
+	if history.IsUndecided {
+		panic("write of a version after a revision that cannot be decoded")
 	}
 	e := newHeadEditor(previous, history, &change)
 	target, err := e.findTarget()
