@@ -18,6 +18,8 @@ const (
 	versionIDHeader    = "X-Amz-Version-Id"
 	deleteMarkerHeader = "X-Amz-Delete-Marker"
 	maxPageSize        = 1000
+	// A copy or a completion sends its headers after earlyHeaderDelay, before it has a version.
+	earlyHeaderDelay = 25 * time.Second
 )
 
 // HasVersions reports whether SetVersioning has been called.
@@ -193,6 +195,9 @@ func (op *Operation) convertToVersions() versions.Operation {
 	}
 	if op.Delivery != 0 {
 		converted.Deadline = min(converted.Deadline, op.Delivery+ReorderingLimit)
+	}
+	if (op.Kind == Multipart || op.Kind == CopyVersion) && op.Outcome == Succeeded && op.VersionID == "" && op.Return-op.Call >= earlyHeaderDelay {
+		converted.Outcome, converted.Deadline = versions.Unknown, versions.Never
 	}
 	switch op.Kind {
 	case Get, GetRange, Head:
