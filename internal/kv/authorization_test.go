@@ -13,6 +13,7 @@ import (
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/sendtime"
+	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testnode"
 )
@@ -53,6 +54,26 @@ func TestHolderEnforcesTheExpiryOfAnAuthorization(t *testing.T) {
 		_, err = records.Write(beginAuthorizedRequest(t, c, gateway, 100*time.Millisecond), key, record.Write{Delete: true})
 		require.ErrorIs(t, err, sendtime.ErrUnauthorized, "a write without rules, such as that of a bucket's record")
 		requireText(t, c, key, "older")
+	})
+}
+
+// The write reaches its holder while it is authorized, and is delayed on its way to the disks.
+func TestWriteThatIsDelayedBehindItsHolderNeedsAnAuthorization(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key := record.Key{Name: "Key"}
+		holder := c.Nodes[0].Records.FindHolder(key)
+		gateway := (holder + 1) % 4
+		writeText(t, c.Nodes[gateway].Records, key, "older")
+		for peer := range c.Nodes {
+			c.Network.SetLink(c.Address(holder), c.Address(peer), memnet.Link{Delay: 150 * time.Millisecond})
+		}
+
+		_, err := c.Nodes[gateway].Records.Write(beginAuthorizedRequest(t, c, gateway, 100*time.Millisecond), key, record.Write{Delete: true})
+		var violation error
+		if err == nil {
+			violation = errors.New("the deletion reached the disks after its authorization had ended, and applied")
+		}
+		knownbug.Expect(t, "disks do not check the expiry of an authorization", violation)
 	})
 }
 

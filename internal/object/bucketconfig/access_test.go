@@ -20,6 +20,7 @@ import (
 	"skerry/internal/object/bucket"
 	"skerry/internal/object/bucketconfig"
 	"skerry/internal/server"
+	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/testobject"
 )
@@ -87,6 +88,23 @@ func TestChangeThatMissesASetAppliesAndIsCompletedLater(t *testing.T) {
 		require.NoError(f, f.Writer.Buckets.RepairAccessCopies(f.Ctx, locateDocumentSet(f)))
 		defer f.Cluster.DetachSet(locateDocumentSet(f))()
 		requirePolicyNumber(f, f.Cluster.Nodes[2], 2)
+	})
+}
+
+func TestChangeThatMissesASetOutlastsAnOutageOfTheOtherSet(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		require.NoError(f, storePolicy(f.Ctx, f.Writer, 1))
+		attachSet := f.Cluster.DetachSet(1 - locateDocumentSet(f))
+		require.ErrorIs(f, storePolicy(f.Ctx, f.Writer, 2), bucket.ErrPartlyCopied)
+		requirePolicyNumber(f, f.Reader, 2)
+		attachSet()
+		defer f.Cluster.DetachSet(locateDocumentSet(f))()
+		time.Sleep(bucketconfig.MaxAge)
+		var violation error
+		if number, err := findPolicyNumber(f.Ctx, f.Reader); err == nil && number != 2 {
+			violation = fmt.Errorf("policy number=%d applies after number=2", number)
+		}
+		knownbug.Expect(t, "a set that missed an unacknowledged change serves the previous policy", violation)
 	})
 }
 
