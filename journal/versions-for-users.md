@@ -44,8 +44,48 @@ A page that ends within a key drops that key, unless the key fills it. So a coun
 A key counts as restored if its ETag, size, checksum, metadata and tags equal the target's, so a repetition writes nothing. Each write requires the listed version, and versioning that is still enabled.
 A key's revision also changes when its entries become rows, so a failed condition is a conflict only if the version has changed.
 
+## Where the time goes
+
+`scripts/bench-versions.sh` at `f27e3754`: 16 servers of 4 disks on tmpfs, 32 cores, bodies of 256 bytes, one request at a time. The host was short of processors in two of three runs.
+The table has the medians of the run with a million versions, in ms. MinIO RELEASE.2025-01-20 had 8 cores, 12 samples, and only 1,000 versions, which it loaded at 24 to 70 PUTs/s. Skerry loaded 10,600 to 16,500.
+
+| Operation | 1 version | 1,000,000 | 100 keys | 40,000 keys | MinIO: 1 version | 1,000 | 100 keys | 2,000 keys |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| GET | 1.46 | 1.77 | 1.88 | 1.80 | 4.3 | 7.2 | 5.1 | 4.9 |
+| GET of the oldest version | 3.24 | 3.33 | 3.43 | 3.48 | 4.4 | 6.9 | 5.2 | 4.5 |
+| PUT | 2.76 | 2.71 | 2.68 | 2.75 | 5.2 | 17 | 5.7 | 5.5 |
+| DELETE | 2.33 | 2.44 | 2.71 | 2.71 | 6.5 | 52 | 7.4 | 7.1 |
+| LIST of up to 100 keys | 2.03 | 2.13 | 5.37 | 5.88 | 6.5 | 90 | 16 | 38 |
+| LIST of 3 versions | 2.74 | 3.01 | 3.45 | 3.23 | 6.7 | 94 | 8.9 | 11 |
+| LIST of up to 100 versions | 2.53 | 6.42 | 7.29 | 7.89 | 6.1 | 101 | 18 | 40 |
+| Removal of a noncurrent version | 3.11 | 3.63 | 3.77 | 3.51 | 6.6 | 50 | 7.9 | 7.7 |
+| Removal of the current marker | 5.01 | 8.82 | 5.18 | 5.27 | 6.3 | 44 | 6.4 | 6.5 |
+
+The limit is a ratio of 1 between the first two columns. GET had 1.21, PUT 0.98 and LIST 1.05, against a target of 1.2. The other two runs had 200,000 versions: GET 1.25 and 1.21, PUT 1.00 and 0.92, LIST 1.12 and 1.41.
+A GET is as slow in the buckets with two versions a key, so its extra 0.3 ms does not grow with the count. It follows the removal that promotes a row, and we did not profile it.
+
+| Job | Runs |
+|---|---|
+| Restore of 40,000 keys by delete markers, keys/s | 10,500; 8,400; 19,000 |
+| The same by versions | Cut off by the timeout; 4,300; 6,900. Only the last run had all its processors |
+| Expiry of one key, versions/s | 9,400; 13,100 |
+| `pipeline` at 5,000/s on 9 cores, CPU per operation, unversioned and versioned | 1,455 and 1,458 µs, one pair. At that rate the idle cost of 16 servers hides most of a difference |
+
+A restored version costs a read of the target and one of the condition before its write, which a marker does not. Dropping the second is the next step.
+
+In `test/load`, with modelled hard disks in virtual time, 350 cold reads and 230 overwrites a second, one run each:
+
+| Case | Result |
+|---|---|
+| No fault, unversioned and versioned | GET p99 39 and 47 ms; PUT p99 37 and **76 ms**. [The lock round and the old body](versions.md#where-the-time-goes) of a cold key double it. The emulator's run with a fault was not made |
+| Expiry beside 500 versions/s of the key, at the set's duty cycle and at 0.5 | 4,200 and 17,000 removals/s; PUT p99 137 and 133 ms |
+| 1,000 versions/s of 1 KiB, without and with expiry, 16 servers | 987/s without a failure in both; 14,000 removals/s |
+| The same on 48 servers, with an exact usage query every 2 s | **583/s, and 40% failed.** The cause is not known |
+
 ## Wrong guesses
 
+- The message of `f27e3754` says that the set's duty cycle allowed 400 removals a second. We had inferred that from the growth of the usage in the 48-server run, which was low because the writes failed.
+  Measured directly it allowed 4,200. The separate duty cycle is a margin, not a fix.
 - A condition on the revision required an object, so no deleted key could be restored. The first property test found that.
 - The expiry's property test had no noncurrent delete marker, and the first real client crashed a server with one.
 
