@@ -183,22 +183,29 @@ def run_completion(cluster: Cluster, rate: int | None) -> Report:
 def run_garbage(cluster: Cluster, _: int | None, object_count: int = 6000) -> Report:
     """Objects of 1 MiB are overwritten. The rate is that at which their space returns, from 10 to 80%, at the lowest default duty cycle."""
     load = f"get --keys {object_count} --size 1MiB --clients 64 --phase load"
-    initial_free_bytes = cluster.get_free_bytes()
     cluster.run_generator(load)
-    version_bytes = initial_free_bytes - cluster.get_free_bytes()
     cluster.set_duty_cycle(0.1)
     cluster.run_generator(load)
     cluster.set_delay(True)
-    overwrite_time = time.monotonic()
+    overwrite_time, initial_free_bytes = time.monotonic(), cluster.get_free_bytes()
+    samples = [(0.0, 0)]  # seconds and returned bytes, whenever those have grown
 
-    def wait_for_space(ratio: float) -> float:
-        wait_until(lambda: initial_free_bytes - cluster.get_free_bytes() <= (2 - ratio) * version_bytes, 900, f"{ratio:.0%} of the space")
-        return time.monotonic()
+    # The space of the loads is no measure of the garbage: it includes what the filesystem has preallocated.
+    def has_stopped_growing() -> bool:
+        seconds, returned_bytes = time.monotonic() - overwrite_time, cluster.get_free_bytes() - initial_free_bytes
+        if returned_bytes > samples[-1][1] + (1 << 20):
+            samples.append((seconds, returned_bytes))
+        return samples[-1][1] >= object_count << 20 and seconds > samples[-1][0] + SETTLE_SECONDS
 
-    start_time, end_time = wait_for_space(0.1), wait_for_space(0.8)
+    wait_until(has_stopped_growing, 900, "the space of the overwritten objects")
+    start_seconds, end_seconds = (next(seconds for seconds, size in samples if size >= ratio * samples[-1][1]) for ratio in (0.1, 0.8))
     cluster.set_delay(False)
     cluster.set_duty_cycle(None)
-    rates = {"first_seconds": round(start_time - overwrite_time, 1), "objects_per_second": round(0.7 * object_count / max(end_time - start_time, 0.1))}
+    rates = {
+        "first_seconds": round(start_seconds, 1),
+        "objects_per_second": round(0.7 * object_count / max(end_seconds - start_seconds, 0.1)),
+        "returned_mb": round(samples[-1][1] / 1e6),
+    }
     return summarize_run(cluster, rates, [])
 
 
