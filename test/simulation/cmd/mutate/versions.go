@@ -73,16 +73,30 @@ var versionMutations = []mutation{
 		original: "SplitDataIDs(e.FormerDataIDs)", replacement: `SplitDataIDs("")`, violations: "garbage",
 	},
 	{
-		name: "rows-before-tombstone", directory: "kv/record", function: "HasVersions",
-		replacement: "return !v.Version.ID.IsZero()", violations: "garbage|" + anyWrongHistory,
-	},
-	{
 		name: "markers-in-bucket-deletions", directory: "object/bucket", function: "findFirstObject",
 		original: "Strict: isStrict", replacement: "Strict: isStrict, OmitsDeleteMarkers: true", violations: anyWrongHistory,
 	},
 	{
 		name: "usage-of-promoted-versions", directory: "object/codec", function: "MeasureRecord",
 		original: "value.Head.IsCurrentInRow", replacement: "false", violations: "usage",
+	},
+	{
+		name: "removal-of-current-rows", directory: "kv/record", function: "removeVersions",
+		original:    "e.addRemoval(version)",
+		replacement: "if version.ID != e.Version.ID || version.IsNull || e.Head.IsCurrentInRow || e.Head.FindEntry(version.ID) != nil || len(removals) > 1 { e.addRemoval(version) }",
+		violations:  anyWrongHistory + "|garbage|usage", schedule: "interruptedRows",
+	},
+	{
+		name: "ids-of-resolved-writes", directory: "kv/holder", function: "storeResult",
+		original: "Result: op.result}", replacement: "Result: op.result}; if len(head.Results) > 0 { stored.Result = head.Results[0].Result }", violations: anyWrongHistory,
+	},
+	{
+		name: "rows-of-changed-versions", directory: "kv/record", function: "changeVersion",
+		original: "!isCurrent || target.HasExtents || value.HasExtents", replacement: "target.HasExtents || value.HasExtents", violations: anyWrongHistory,
+	},
+	{
+		name: "id-of-null-versions", directory: "kv/record", function: "addVersion",
+		original: "e.Head.NullID = stamp", replacement: "", violations: anyWrongHistory,
 	},
 	{
 		name: "import-of-rows", directory: "kv/holder", function: "ImportRow", firstSeed: firstMoveSeed,
