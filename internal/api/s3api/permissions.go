@@ -219,10 +219,15 @@ func (r *request) authorizeObjectTags(tags []tag) error {
 }
 
 // loadRulesForTags returns nil without rules. If a tag could delete the current object, it reads the stored rules, because the expiry does.
-// Otherwise the cache suffices, so that the tags of an unversioned object still depend only on its own set.
+// Otherwise the cache suffices. The tags of an unversioned object need no rules, so they still depend only on its own set.
 func (r *request) loadRulesForTags(protectsObject bool) (*lifecycle.Configuration, error) {
-	if protectsObject || r.buckets.PeekVersioning(r.bucket).KeepsVersions() {
-		return lifecycleConfiguration.loadDocument(r.ctx, r.buckets, r.bucket)
+	if !protectsObject && !r.buckets.PeekVersioning(r.bucket).KeepsVersions() {
+		if cached, isKnown := r.options.Configurations.TryGetConfiguration(r.ctx, r.bucket); isKnown {
+			return cached.Lifecycle, nil
+		}
+		if versioning, err := r.buckets.ReadVersioning(r.ctx, r.bucket, r.key); err != nil || !versioning.KeepsVersions() {
+			return nil, err
+		}
 	}
-	return r.options.Configurations.GetAdvisoryConfiguration(r.ctx, r.bucket).Lifecycle, nil
+	return lifecycleConfiguration.loadDocument(r.ctx, r.buckets, r.bucket)
 }

@@ -99,6 +99,12 @@ func (c *Catalog) PeekVersioning(name string) protocol.Versioning {
 	return versioning
 }
 
+// ReadVersioning returns the state that applies to key. It normally depends on the set of key alone.
+func (c *Catalog) ReadVersioning(ctx context.Context, name, key string) (protocol.Versioning, error) {
+	bucket, err := c.readScopeOrBucket(ctx, name, c.layout.Current().LocateSet(name, key))
+	return bucket.GetVersioning(), err
+}
+
 // RunVersioned is RunInScope for a write that needs the bucket's versioning state. It repeats one that is refused for an outdated state.
 func (c *Catalog) RunVersioned(ctx context.Context, name, key string, write func(protocol.Versioning) error) error {
 	versioning := c.PeekVersioning(name)

@@ -96,15 +96,21 @@ func (c *Cache) GetConfiguration(ctx context.Context, bucketName string) (Config
 
 // GetAdvisoryConfiguration is GetConfiguration, but returns an empty configuration instead of an error or a long wait.
 func (c *Cache) GetAdvisoryConfiguration(ctx context.Context, bucketName string) Configuration {
+	configuration, _ := c.TryGetConfiguration(ctx, bucketName)
+	return configuration
+}
+
+// TryGetConfiguration is GetAdvisoryConfiguration, and also reports whether the result is the bucket's configuration.
+func (c *Cache) TryGetConfiguration(ctx context.Context, bucketName string) (configuration Configuration, isKnown bool) {
 	found := c.lookUp(ctx, c.rules, bucketName)
 	if found.awaited == nil || found.isRetry {
-		return found.configuration
+		return found.configuration, found.awaited == nil && found.err == nil
 	}
 	select {
 	case <-found.awaited.done:
-		return found.awaited.configuration
+		return found.awaited.configuration, found.awaited.err == nil
 	case <-time.After(maxAdvisoryWait - c.stalls.ReadInstant().Sub(found.awaited.started)):
-		return Configuration{}
+		return Configuration{}, false
 	}
 }
 
