@@ -26,6 +26,17 @@ func (c *testCluster) writeParts(data []byte) (extents []extent.Extent) {
 	return extents
 }
 
+func TestWholeObjectOfFourPartsReadsEachHardDiskOnce(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		extents := c.writeParts(testbytes.Generate(0, 4*testextent.PartSize))
+		time.Sleep(time.Second)
+		c.markDisksRotating()
+		readCount := c.CountReads()
+		require.NoError(c, c.gateway.Read(c.Context(), 0, extents, 0, extent.SumSizes(extents), io.Discard))
+		require.Equal(c, testextent.DataShards-spareShardCount, c.CountReads()-readCount)
+	})
+}
+
 func TestRangeOfAdjacentPartsReadsEachHardDiskOnce(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
 		const groupSize = container.GroupLength * testextent.PartSize
