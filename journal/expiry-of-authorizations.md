@@ -1,6 +1,6 @@
 # An authorization expires on the holder's clock
 
-Status: current.
+Status: current, except that `HasEarlyStall` is restored: it also [prevents late overwrites](review-of-changed-tests.md#a-third-review). The gain below is therefore gone.
 
 **Problem.** A revoked key must stop within 3 s, but the gateway checked it only before the request and after its body. A pause after the last check
 was covered by a guess: `HasEarlyStall` refused any write that met a stall of 3 s within 4 s of its header or its last byte. That guess was corrected

@@ -85,7 +85,7 @@ func TestWriteThatMeetsAFreezeNeedsANewAuthorization(t *testing.T) {
 			time.Sleep(time.Minute)
 			write := gateway.Records.BeginWrite(beginAuthorizedRequest(t, c, 0, validFor), client.WriteRules{Key: key})
 			stalls := gateway.Transport.Clock().Stalls()
-			stalls.AdvanceTo(stalls.Now() + 6*time.Second)
+			stalls.AdvanceTo(stalls.Now() + 3500*time.Millisecond) // The write stays fresh, so only its authorization can refuse it.
 			_, err := write.Write(t.Context(), key, record.Write{Delete: true})
 			require.ErrorIs(t, err, expectedErr)
 			if expectedErr != nil {

@@ -51,13 +51,27 @@ func requireRefusalAfterFreeze(t *testing.T, duration time.Duration) {
 	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
 		key, gateway := record.Key{Name: "Key"}, c.Nodes[0]
 		write := gateway.Records.BeginWrite(t.Context(), client.WriteRules{Key: key})
+		writeText(t, c.Nodes[1].Records, key, "newer")
 		stalls := gateway.Transport.Clock().Stalls()
 		stalls.AdvanceTo(stalls.Now() + duration)
-		time.Sleep(time.Second) // The peers' next clock samples date the request duration earlier than the following write.
-		writeText(t, c.Nodes[1].Records, key, "newer")
 		_, err := write.Write(t.Context(), key, record.Write{Delete: true})
 		require.ErrorIs(t, err, record.ErrTooLate)
 		requireText(t, c, key, "newer")
+	})
+}
+
+// The key is older than the request, so no comparison of times refuses it.
+func TestWriteThatMeetsAFreezeAtItsStartIsRefusedWhateverItsKeyHolds(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key, gateway := record.Key{Name: "Key"}, c.Nodes[0]
+		writeText(t, c.Nodes[1].Records, key, "older")
+		time.Sleep(time.Minute)
+		write := gateway.Records.BeginWrite(t.Context(), client.WriteRules{Key: key})
+		stalls := gateway.Transport.Clock().Stalls()
+		stalls.AdvanceTo(stalls.Now() + 6*time.Second)
+		_, err := write.Write(t.Context(), key, record.Write{Delete: true})
+		require.ErrorIs(t, err, record.ErrTooLate)
+		requireText(t, c, key, "older")
 	})
 }
 

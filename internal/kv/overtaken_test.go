@@ -107,7 +107,7 @@ func TestFreezeIsNotTakenForTheLeadOfAClientsClock(t *testing.T) {
 			ctx := sendtime.WithRequest(t.Context(), sendtime.NewRequest(arrival, sendtime.Signature{Time: time.Now(), IsProxied: true}))
 			stalls.AdvanceTo(stalls.Now() + freezeDuration)
 			arrival.Complete(0)
-			_, err := gateway.Records.BeginWrite(ctx, client.WriteRules{Key: key, MustBeFresh: true}).Write(ctx, key, record.Write{})
+			_, err := gateway.Records.BeginWrite(ctx, client.WriteRules{Key: key}).Write(ctx, key, record.Write{})
 			return err
 		}
 		require.ErrorIs(t, overwrite(5*time.Second), record.ErrTooLate)

@@ -65,6 +65,19 @@ func (a *Arrival) GetHeaderTime() time.Duration { return a.startedAt }
 // GetMonitor returns the clock of a.
 func (a *Arrival) GetMonitor() *Monitor { return a.monitor }
 
+// SumEarlyStalls returns the duration of the stalls that were noticed within period after the header was
+// read. A freeze is noticed only when a peer reveals it, so it may have preceded the request.
+// Any other stall is noticed at once, and counts only if it ended after checkedAt, a value of Now, from which period then runs.
+func (a *Arrival) SumEarlyStalls(period, checkedAt time.Duration) (total time.Duration) {
+	for _, stall := range *a.monitor.stalls.Load() {
+		followsHeader := stall.isFreeze && stall.end > a.startedAt && stall.start-total < a.startedAt+period
+		if followsHeader || stall.end > checkedAt && stall.start-total < checkedAt+period {
+			total += stall.end - stall.start
+		}
+	}
+	return total
+}
+
 // computeStallDelay bounds how much earlier the bytes read until now would have been read without stalls.
 func (a *Arrival) computeStallDelay(now time.Duration) (delay time.Duration) {
 	// A retransmission after one stall can arrive during the next, and wait for that one too.

@@ -35,6 +35,8 @@ type Monitor struct {
 // interval is one stall, in the time of Monitor.Now.
 type interval struct {
 	start, end time.Duration
+	// isFreeze means that a peer has revealed some of the stall, so the clock was behind until then.
+	isFreeze bool
 }
 
 // getRetransmissionDelay bounds how long after the stall data can arrive that was sent
@@ -76,7 +78,7 @@ func (m *Monitor) AdvanceTo(earliest time.Duration) {
 	if earliest <= now {
 		return
 	}
-	m.recordStall(interval{start: now, end: earliest}, true)
+	m.recordStall(interval{start: now, end: earliest, isFreeze: true})
 	m.frozenTotal.Add(int64(earliest - now))
 	m.lastReading.Store(int64(earliest))
 }
@@ -128,30 +130,31 @@ func (m *Monitor) readClock() time.Duration {
 func (m *Monitor) recordReading(now time.Duration) {
 	previous := time.Duration(m.lastReading.Load())
 	if now-previous >= MinDuration {
-		m.recordStall(interval{start: previous, end: now}, false)
+		m.recordStall(interval{start: previous, end: now})
 	}
 	m.lastReading.Store(int64(max(now, previous)))
 }
 
-// recordStall requires the mutex. isFreeze means that a peer has revealed the stall.
-func (m *Monitor) recordStall(latest interval, isFreeze bool) {
+// recordStall requires the mutex.
+func (m *Monitor) recordStall(latest interval) {
 	stalls := slices.Clone(*m.stalls.Load())
-	duration := latest.end - latest.start
+	duration, isFreeze := latest.end-latest.start, latest.isFreeze
 	// Buffered messages from peers reveal one freeze in several steps.
 	if last := len(stalls) - 1; last >= 0 && latest.start-stalls[last].end < MinDuration/16 {
-		latest.start = stalls[last].start
+		latest.start, latest.isFreeze = stalls[last].start, isFreeze || stalls[last].isFreeze
 		stalls = stalls[:last]
 	}
 	// A step that comes later may belong to a recent stall or be a new one, so it counts as both.
 	for index := range stalls {
 		recent := &stalls[index]
 		if isFreeze && latest.start < recent.end+recent.getRetransmissionDelay()+duration {
-			recent.end += duration
+			recent.end, recent.isFreeze = recent.end+duration, true
 		}
 	}
 	stalls = append(stalls, latest)
 	if len(stalls) > maxRecordedStalls {
 		stalls[1].start -= stalls[0].end - stalls[0].start
+		stalls[1].isFreeze = stalls[1].isFreeze || stalls[0].isFreeze
 		stalls = stalls[1:]
 	}
 	m.stalls.Store(&stalls)

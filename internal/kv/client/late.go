@@ -206,7 +206,7 @@ func (w *ClientWrite) checkAllowingRetry(ctx context.Context, content string, ch
 // readPredecessor returns the key's current revision, if a write that is not fresh may replace it.
 // route is a copy of the write's, so that both share one retryTimeout.
 func (w *ClientWrite) readPredecessor(ctx context.Context, route route) (*protocol.Predecessor, error) {
-	if w.MustBeFresh || w.request.HasLongStall() {
+	if w.MustBeFresh || w.request.HasEarlyStall() || w.request.HasLongStall() {
 		return nil, record.ErrTooLate
 	}
 	reply, modTime, err := w.Watch.observeKey(ctx, &route)

@@ -22,6 +22,8 @@ const (
 	lagTolerance = 2 * time.Second
 	// maxLag is the largest difference between the clocks at which a signature is accepted.
 	maxLag = 15 * time.Minute
+	// minEarlyStall is below the duration that a server assumes for a freeze that it cannot measure.
+	minEarlyStall = 3 * time.Second
 	// minLongStall leaves a write's ticket time to expire within the 15 s after which an unknown outcome is final.
 	minLongStall = 10 * time.Second
 )
@@ -89,6 +91,13 @@ func (r *Request) HasWaitedTooLong() bool { return r.arrival.Age() >= protocol.F
 func (r *Request) HasUploadWaitedTooLong() bool {
 	sinceLastRead := r.arrival.GetMonitor().Now() - r.body.getSummary().lastReadAt
 	return r.HasWaitedTooLong() && r.ageAtHeader+sinceLastRead >= protocol.FreshnessLimit
+}
+
+// HasEarlyStall reports whether this server has stalled for long at the start of the request or just after its body.
+// EstimateAge can then be too low: a freeze that no peer remembers has only an assumed duration, and
+// one that is revealed late omits the retransmission delay of the bytes that were read before.
+func (r *Request) HasEarlyStall() bool {
+	return r.arrival.SumEarlyStalls(protocol.FreshnessLimit, r.body.getSummary().lastReadAt) >= minEarlyStall
 }
 
 // HasLongStall reports whether this server has stalled for so long, since the client

@@ -65,6 +65,10 @@ var lateWriteMutations = []mutation{
 		replacement: "return nil", test: "api/s3api:TestChangesOfTagsAndBucketsWithASkewedClockSucceedOnTheirRetry",
 	},
 	{
+		name: "stall-before-authentication", directory: "kv/sendtime", function: "HasEarlyStall",
+		replacement: "return false", test: "kv:TestWriteFromBeforeAFreezeOfUnknownDurationIsRefused",
+	},
+	{
 		name: "authorization-at-commit", directory: "kv/client", function: "limitToAuthorization",
 		replacement: "return nil", test: "api/s3api:TestUploadThatOutlastsItsKeyDoesNotApply",
 	},
