@@ -91,7 +91,7 @@ func (c *Clock) assumeFreeze(unconfirmedTime time.Duration) {
 	c.confirmationMutex.Lock()
 	defer c.confirmationMutex.Unlock()
 	if c.confirmedAt < unconfirmedTime {
-		c.stalls.AdvanceTo(c.stalls.Now() + assumedFreezeDuration)
+		c.stalls.AssumeFreeze(assumedFreezeDuration)
 		c.confirmedAt = c.stalls.Now()
 	}
 }

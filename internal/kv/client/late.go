@@ -216,6 +216,10 @@ func (w *ClientWrite) readPredecessor(ctx context.Context, route route) (*protoc
 	if err != nil {
 		return nil, err
 	}
+	// The read may have waited for the connections whose handshakes assume a freeze.
+	if w.request.HasUnknownAge() {
+		return nil, record.ErrTooLate
+	}
 	return &protocol.Predecessor{Revision: reply.Value.Revision, Token: reply.Token}, w.checkModTime(modTime)
 }
 

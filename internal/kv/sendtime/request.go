@@ -106,6 +106,11 @@ func (r *Request) HasLongStall() bool {
 	return r.arrival.GetMonitor().HasStallSince(r.body.getSummary().startedAt, minLongStall)
 }
 
+// HasUnknownAge reports whether this server has assumed a freeze since the client may have sent the last byte.
+func (r *Request) HasUnknownAge() bool {
+	return r.arrival.GetMonitor().HasAssumedFreezeSince(r.body.getSummary().startedAt)
+}
+
 // EstimateAge returns how long before now, a wall time, the client may have sent the last byte.
 func (r *Request) EstimateAge(now time.Time) time.Duration {
 	// A delay of the body can overlap with a stall or with the time in the kernel's buffer.

@@ -66,6 +66,10 @@ var lateWriteMutations = []mutation{
 	},
 	{
 		name: "stall-before-authentication", directory: "kv/sendtime", function: "HasEarlyStall",
+		replacement: "return false", test: "kv:TestWriteThatMeetsAFreezeAtItsStartIsRefusedWhateverItsKeyHolds",
+	},
+	{
+		name: "assumed-freeze", directory: "kv/sendtime", function: "HasUnknownAge",
 		replacement: "return false", test: "kv:TestWriteFromBeforeAFreezeOfUnknownDurationIsRefused",
 	},
 	{
