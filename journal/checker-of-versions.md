@@ -45,3 +45,12 @@ The checker's own tests have 37 written histories, and 30 seeded ones of 400 ove
 
 Three early violations were errors of the checks. A part whose write overlaps the deletion of its bucket keeps its extents until it expires.
 A completion can be called after the deletion of a bucket has made its outcome final. An expiry whose gateway had to resolve it does not report which versions it has spared.
+
+## Mutations
+
+25 mutations are in `cmd/mutate/versions.go`, and the seeds detect 24. Some rules were harder:
+
+- Without the view of the rows in flight, the 27th seed failed at first. After unrelated changes, 370 seeds showed no wrong history, so a directed test now detects it.
+- A head that becomes a tombstone before its last rows are stored seemed to be detected, but the violation was probably the double count above. After that fix, 33 seeds passed. The rule has no mutation.
+- Nor has the rule that an import restores the entries of its base: 32 seeds with moves passed without it.
+- The repetition of a read of the `null` version, the new lock after a change of the versioning state, and the collector's visit of the `null` version were not tried.

@@ -22,7 +22,7 @@ var versionMutations = []mutation{
 	},
 	{
 		name: "rows-in-flight", directory: "kv/record", function: "locateVersion",
-		replacement: "return e.LocateVersion(id)", violations: anyWrongHistory, schedule: "versionsInFlight",
+		replacement: "return e.LocateVersion(id)", test: "kv/record:TestVersionWhoseRemovalRowIsInFlightDoesNotBecomeCurrent",
 	},
 	{
 		name: "rows-of-recoveries", directory: "kv/holder", function: "adoptRevision",
