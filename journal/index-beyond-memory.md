@@ -71,4 +71,4 @@ Sequential readers now use the class of maintenance. While the index is too larg
 | Read seeks per disk and second | 50 | 37 |
 
 The earlier run of 8726206 had 934 ms, so its own spread is large. The new commit also has other changes, and these were measured only together. This benchmark evicts the
-page cache, so it exercises the refusals but not the choice of ranges. Half of a full-size index in memory has not been measured.
+page cache, so it exercises the refusals but not the choice of ranges. At [full size](full-size-run.md), half of the index in memory gives 344 to 438 ms, with a few failures.

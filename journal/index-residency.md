@@ -33,6 +33,20 @@ So the cause is the age of the pages, and the log is only one of the things that
 
 It has its own goroutine, so that a long reload cannot let the other pages age. Of an oversized index it marks only the ranges that the disk keeps. Under a real shortage the pages are still evicted.
 
+## Result
+
+One run each on 16 machines, which were not the same ones.
+
+| In the main job | The limit on other files | Marking |
+|---|--:|--:|
+| Read again in one pass after about 6 minutes, GB: median; worst machine | 0.9; 2.1 | 0.16; 1.1 |
+| Index lookups, % of the mean disk, over the windows | 4, rising to 12 | 1 to 2 |
+
+**It does not stop the reclaim on those machines.** They still took about 1 MB a second from each index, and once comparisons and the copy of records had kept the disks busy
+for 20 minutes, 1.7 GB of the median index had to be read again, with lookups at 11% of a disk.
+We left the machines' settings alone. On one host that does not reclaim, at a tenth, nothing was read again in nine windows, and lookups took 0%; 95bcb5ed had 6 to 9% there, on another host.
+No run has filled a server's cgroup for hours, so the protection against the log's pages rests on the kernel's LRU order, and is not measured.
+
 ## The heap
 
 The caches were within their limits: 3.3 GB are less than the 4.3 GB that the index's share leaves. But the heap could double, so large configured caches, or little memory, broke that calculation.
