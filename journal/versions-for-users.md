@@ -89,3 +89,9 @@ In `test/load`, with modelled hard disks in virtual time, 350 cold reads and 230
 - A condition on the revision required an object, so no deleted key could be restored. The first property test found that.
 - The expiry's property test had no noncurrent delete marker, and the first real client crashed a server with one.
 
+
+## A tag while the rules were unknown
+
+The check of tags used the advisory cache unless the gateway already knew that the bucket keeps versions, and that cache returns no rules after 100 ms. So a gateway that had not
+written to the bucket let a `read-write` key add a tag that makes a version expire, if the rules' set was slow or down. Reading the stored rules for every tag would make unversioned
+objects depend on a second set. The cache now reports whether it knows the rules, and otherwise the scope in the key's own set decides whether they are needed (`TestTagsThatCouldExpireAVersionNeedTheRules`).
