@@ -69,3 +69,10 @@ A server in use now applies an unannounced limit within 3 s. The earlier objecti
 Expiring grants in one record, instead of the coordinator, were not built. The tests require that writes into a bucket with a quota continue, and that the quota holds, while a set has had no quorum for 20 s and
 all other servers restart (`TestQuotaHoldsAfterAllServersStartDuringAnOutage`). A grant that expires cannot be renewed if its record is in that set, and one that does not expire is today's ledger.
 Three copies with a majority would pass only with three sets or more, and need the key table's handover, which costs most of the 400 lines again.
+
+## A recreated bucket got the earlier one's policy
+
+An independent tester paused one server while a public bucket was deleted and created again as a private one. For up to 2.2 s, that server then allowed anonymous reads and writes of the new bucket (4 of 4 runs).
+That was within the bound of a revocation, but the new bucket had never granted anything. Comparing the generations would need the bucket's generation in every read's reply.
+Instead, the record of a deleted bucket keeps its copy of the policy, which prevents a new bucket of that name, and is removed only 3 s after the document. DeleteBucket waits for that, and so does
+a CreateBucket that finds such a record. A policy whose first change failed before the main record had its copy is not covered.

@@ -21,6 +21,9 @@ import (
 // is no single point of failure, the main record and with it every scope has a copy. A change applies once the
 // document is written, and is acknowledged once all scopes have it. Any open scope thus has every acknowledged change.
 
+// MaxDocumentAge is how long a server may use a cached document of a bucket.
+const MaxDocumentAge = 3 * time.Second
+
 const (
 	// firstCopyDelay is how long a read waits for the document before it also asks a scope, and nextCopyDelay
 	// how long it waits for each scope. A bucket in use is read a second before its document is needed.

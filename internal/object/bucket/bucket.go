@@ -94,6 +94,10 @@ func (c *Catalog) CreateBucket(ctx context.Context, name string, tags ...codec.P
 		if !errors.Is(err, s3error.ErrNoSuchBucket) {
 			return err
 		}
+		if bucket.AccessCopy != "" {
+			// Servers may still have cached the policy of the deleted bucket.
+			return cmp.Or(c.removeDeletedBucket(ctx, name, bucket), recordio.ErrConflict)
+		}
 		if bucket.Epoch == 0 {
 			if err := c.readLastEpoch(ctx, name, &bucket); err != nil {
 				return err
@@ -166,7 +170,7 @@ func (c *Catalog) finishDeletion(ctx context.Context, name string, bucket codec.
 		err = c.checkContentTimes(ctx, name)
 	}
 	if err == nil {
-		bucket.EncodedTags, bucket.AccessCopy = nil, ""
+		bucket.EncodedTags = nil
 		if err := c.changeBucketState(ctx, name, &bucket, codec.BucketDeleted); err != nil {
 			return err
 		}

@@ -118,6 +118,29 @@ func TestRecreatedBucketHasNoCopyOfTheEarlierPolicy(t *testing.T) {
 	})
 }
 
+// No server is told of the deletion, like one that is paused.
+func TestRecreatedBucketNeverGetsACachedPolicyOfTheEarlierOne(t *testing.T) {
+	for _, awaitsDeletion := range []bool{true, false} {
+		testobject.Run(t, func(f *testobject.Fixture) {
+			require.NoError(f, storePolicy(f.Ctx, f.Writer, 1))
+			_, validUntil, err := f.Reader.Configurations.GetAccess(f.Ctx, testobject.Bucket)
+			require.NoError(f, err)
+			var deletion sync.WaitGroup
+			defer deletion.Wait()
+			deletion.Go(func() { assert.NoError(f, f.Writer.Buckets.DeleteBucket(f.Ctx, testobject.Bucket)) })
+			time.Sleep(100 * time.Millisecond)
+			if awaitsDeletion {
+				deletion.Wait()
+			}
+			require.NoError(f, f.Cluster.Nodes[2].Buckets.CreateBucket(f.Ctx, testobject.Bucket))
+			require.GreaterOrEqual(f, f.Reader.Transport.Clock().Stalls().Now(), validUntil)
+			requirePolicyNumber(f, f.Reader, 0)
+			deletion.Wait()
+			require.NoError(f, testobject.GetError(f.Reader.Buckets.GetBucket(f.Ctx, testobject.Bucket)))
+		})
+	}
+}
+
 func TestPolicyNeedsAFinalizedUpgrade(t *testing.T) {
 	testobject.RunWithOptions(t, testnode.Options{ServerCount: 4, FormatVersion: format.Version4}, func(f *testobject.Fixture) {
 		require.ErrorIs(f, storePolicy(f.Ctx, f.Writer, 1), format.ErrNotFinalized)

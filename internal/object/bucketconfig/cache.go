@@ -27,7 +27,7 @@ import (
 )
 
 // MaxAge bounds staleness: a configuration includes every change that was acknowledged MaxAge before it was requested.
-const MaxAge = 3 * time.Second
+const MaxAge = bucket.MaxDocumentAge
 
 const (
 	// maxAdvisoryWait bounds how long a read delays the responses that can do without it.
