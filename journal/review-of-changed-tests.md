@@ -74,6 +74,8 @@ as of a presigned URL, removed a write from 30 s later. No seed had shown this. 
 The rule was not enough. With reconnection delays of 0 to 8 s, the write still applied at 3 s: the freeze was then assumed during the read of the key, after the rule's check.
 A write that is not fresh now also fails if a freeze was assumed since its last 32 MiB began, checked after that read (`HasUnknownAge`, mutation `assumed-freeze`).
 `TestWriteFromBeforeAFreezeOfUnknownDurationIsRefused` fails in 20 of 20 runs without that check. The cost is a 503 for a long copy or upload whose gateway assumes a freeze.
+That refused the upload of the scenario `assumed-freeze-backdates-upload`, whose peers restart in the middle of its body. So the check now counts only a freeze that is assumed after the last read.
+Bytes that waited in the kernel through the freeze, and are read only after it was assumed, keep an estimated age, as in commit `8726206`.
 
 | Weaker | Change | Now |
 |---|---|---|

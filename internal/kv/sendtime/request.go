@@ -106,9 +106,10 @@ func (r *Request) HasLongStall() bool {
 	return r.arrival.GetMonitor().HasStallSince(r.body.getSummary().startedAt, minLongStall)
 }
 
-// HasUnknownAge reports whether this server has assumed a freeze since the client may have sent the last byte.
+// HasUnknownAge reports whether this server has assumed a freeze since it read the last byte.
+// A body that continues after that keeps its estimated age, so that a restart of all peers fails no running upload.
 func (r *Request) HasUnknownAge() bool {
-	return r.arrival.GetMonitor().HasAssumedFreezeSince(r.body.getSummary().startedAt)
+	return r.arrival.GetMonitor().HasAssumedFreezeSince(r.GetLastReadTime())
 }
 
 // EstimateAge returns how long before now, a wall time, the client may have sent the last byte.
