@@ -240,9 +240,11 @@ func (w *ClientWrite) includeChangeTime(ctx context.Context, current record.Valu
 
 func (w *ClientWrite) checkModTime(modTime time.Time) error {
 	// modTime is by another server's time of the set.
-	sendTime := w.client.sets.Get(w.Key.Set).EarliestNow().Add(-w.request.EstimateAge(w.getSetTime()))
+	now := w.client.sets.Get(w.Key.Set).EarliestNow()
+	sendTime := now.Add(-w.request.EstimateAge(w.getSetTime()))
 	if w.SentAfter.After(sendTime) {
-		sendTime = w.SentAfter
+		// SentAfter may be by other clocks, but no request is sent after its arrival.
+		sendTime = now.Add(-max(now.Sub(w.SentAfter), w.request.GetHeaderAge()))
 	}
 	if !protocol.MayReplaceLate(sendTime, modTime) {
 		return record.ErrTooLate

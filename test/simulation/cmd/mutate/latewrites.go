@@ -73,6 +73,10 @@ var lateWriteMutations = []mutation{
 		replacement: "return false", test: "kv:TestWriteFromBeforeAFreezeOfUnknownDurationIsRefused",
 	},
 	{
+		name: "creation-after-arrival", directory: "kv/client", function: "checkModTime",
+		original: "w.request.GetHeaderAge()", replacement: "-time.Hour", test: "kv:TestCreationTimeAfterItsArrivalDoesNotMakeARequestNewer",
+	},
+	{
 		name: "authorization-at-commit", directory: "kv/client", function: "limitToAuthorization",
 		replacement: "return nil", test: "api/s3api:TestUploadThatOutlastsItsKeyDoesNotApply",
 	},
