@@ -203,6 +203,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A failed disk delayed garbage collection](failed-disk-delayed-collection.md)
 - [A fatal error in Pebble blocked its caller](pebble-fatal-error.md)
 - [A format erased another program's files](format-erased-foreign-files.md)
+- [A test assumed that compaction trims every cursor](bugs/cursor-outlasted-compaction.md)
 - [A deleted table counted twice as free space](bugs/deleted-table-counted-twice.md)
 - [A disk that an earlier release had filled could not start](bugs/no-space-to-start.md)
 - [A full disk spent the space that deletions need](full-disk-reserve.md)
