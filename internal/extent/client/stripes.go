@@ -173,7 +173,7 @@ func (w *stripeWriter) openStreams(owner fair.Owner) {
 	w.active &= w.extent.GetMembers(w.client.geometry.DiskCount)
 	for position := range w.active.Positions() {
 		stream := &w.streams[position]
-		stream.ctx, stream.cancel = context.WithCancel(fair.WithOwner(w.client.lifetime, owner))
+		stream.ctx, stream.cancel = context.WithCancelCause(fair.WithOwner(w.client.lifetime, owner))
 		stream.window = w.client.getWindow(w.set, position)
 		stream.session = w.client.getDiskSession(w.set, position)
 	}
@@ -203,7 +203,7 @@ func (w *stripeWriter) isDurable(holders diskset.Mask) bool {
 func (w *stripeWriter) cancelStreams() {
 	for position := range w.active.Positions() {
 		if cancel := w.streams[position].cancel; cancel != nil {
-			cancel()
+			cancel(nil)
 		}
 	}
 }
@@ -351,7 +351,7 @@ func (w *stripeWriter) deactivate(position int, cause error) {
 	w.active &^= diskset.MaskOf(position)
 	w.droppedAt = time.Now()
 	w.diskErrors = append(w.diskErrors, message.DescribeDiskError(position, cause))
-	w.streams[position].cancel()
+	w.streams[position].cancel(nil)
 	w.client.notifyDisks(w.set, diskset.MaskOf(position), message.ActionAbort, []disk.ExtentID{w.extent.ID})
 }
 
