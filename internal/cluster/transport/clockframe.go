@@ -40,8 +40,8 @@ func (s *sender) setPeerTimestamp(timestamp time.Duration) (isFirst bool) {
 	return isFirst
 }
 
-// RequestClockSample makes peer answer a new sample, if it is connected.
-func (t *Transport) RequestClockSample(peer int) {
+// requestClockSample makes peer answer a new sample, if it is connected.
+func (t *Transport) requestClockSample(peer int) {
 	if s := t.getPeer(peer).session.Load(); s != nil {
 		s.sender.sendClockSample(requestsClockSample)
 	}

@@ -4,7 +4,6 @@ package holder
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +17,6 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/recordname"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/lock"
@@ -41,7 +39,6 @@ type Holder struct {
 	sets     *quorum.Sets
 	codec    *erasure.Codec
 	clock    *stall.Monitor
-	rows     RowIndex
 
 	partitionLocks growing.Array[partitionLock] // by set
 	keys           *lru.Cache[record.Key, *keyState]
@@ -51,18 +48,17 @@ type Holder struct {
 	workers        worker.Pool
 	isDraining     atomic.Bool
 	counters       counters
-	latency        struct{ grant, export, unlocked, validate, body, shards, rowShards, healShards quorum.LatencyEstimator }
+	latency        struct{ grant, export, unlocked, validate, body, shards, healShards quorum.LatencyEstimator }
 }
 
 // New registers the holder's methods on t. cacheBytes bounds its cached locks and data.
-func New(t *transport.Transport, locks *lock.Manager, replicas *replica.Registry, rows RowIndex, cacheBytes int64) *Holder {
+func New(t *transport.Transport, locks *lock.Manager, replicas *replica.Registry, cacheBytes int64) *Holder {
 	sets := replicas.Sets()
 	keyCacheBytes, bodies := divideCache(cacheBytes)
 	h := &Holder{
 		locks:    locks,
 		replicas: replicas,
 		sets:     sets,
-		rows:     rows,
 		codec:    erasure.NewCodec(sets.Get(0).DiskCount),
 		clock:    t.Clock().Stalls(),
 		keys:     lru.New[record.Key](keyCacheBytes, (*keyState).evict),
@@ -70,18 +66,13 @@ func New(t *transport.Transport, locks *lock.Manager, replicas *replica.Registry
 		loads:    combine.NewGroup[loadKey, loadResult](1, maxSharedLoadDelay),
 		ended:    endedWrites{oldestPending: map[uint64]uint64{}},
 	}
-	t.Handle(rpc.Forward, func(caller *transport.Request) { h.routeForward(caller, (*keyState).submit) })
-	t.Handle(rpc.ForwardBundle, h.handleForwardBundle)
+	t.Handle(rpc.Forward, h.handleForward)
 	t.Handle(rpc.RevokeLock, h.handleRevoke)
 	return h
 }
 
-// routeForward passes the request of caller to submit, unless it is refused, relayed or needs no lock.
-func (h *Holder) routeForward(caller *transport.Request, submit func(*keyState, *operation)) {
+func (h *Holder) handleForward(caller *transport.Request) {
 	request, err := forward.DecodeRequest(caller.Payload.Bytes, h.sets)
-	if err == nil && recordname.IsRow(request.Key.Name) {
-		err = fmt.Errorf("key=%q is a row, which has no lock: %w", request.Key.Name, errcode.Malformed)
-	}
 	if err != nil {
 		caller.Fail(err)
 		return
@@ -109,14 +100,11 @@ func (h *Holder) routeForward(caller *transport.Request, submit func(*keyState, 
 			return
 		}
 	}
-	submit(h.getKeyState(set, op.Key), op)
-}
-
-func (h *Holder) getKeyState(set *quorum.Set, key record.Key) *keyState {
-	if k, found := h.keys.Get(key); found {
-		return k
+	k, found := h.keys.Get(op.Key)
+	if !found {
+		k = h.keys.GetOrSet(op.Key, newKeyState(h, set, op.Key), keyOverheadBytes)
 	}
-	return h.keys.GetOrSet(key, newKeyState(h, set, key), keyOverheadBytes)
+	k.submit(op)
 }
 
 // handleRevoke needs no timer for a reservation, because disks repeat a revocation.

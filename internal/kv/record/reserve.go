@@ -8,8 +8,8 @@ import (
 func (w *Write) MayUseReserve(key Key) bool {
 	use := recordname.GetKind(key.Name).GetProperties().Reserve
 	isPermitted := use == recordname.ReserveForAllWrites || use == recordname.ReserveForReplacements && w.Condition.IfMatch != ""
-	if isDeletion := w.Delete || len(w.Removals) > 0; isDeletion || !isPermitted {
-		return isDeletion
+	if w.Delete || !isPermitted {
+		return w.Delete
 	}
 	_, isValid := recordname.Parse(key.Name)
 	return isValid
