@@ -20,7 +20,10 @@ The first line of an entry says whether its decision is current, superseded or r
 - [One seek for a cold small GET](small-object-bodies.md)
 - [Tickets as token ranges](write-tickets.md)
 - [The rules of a write as arguments](write-rules.md)
+- [An authorization expires on the holder's clock](expiry-of-authorizations.md)
 - [A model of object versions](model-of-versions.md)
+- [Object versions in the record protocol](versions.md)
+- [Checking histories of versions](checker-of-versions.md)
 
 ## Disk storage
 
@@ -33,6 +36,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Disk: index block size, and 50 million records](disk-index-blocks.md)
 - [Index: compression and packed rows](index-compression.md)
 - [Index: when it exceeds the memory](index-beyond-memory.md)
+- [Index: staying in the page cache](index-residency.md)
 - [Disk lifecycle and the cluster state](disk-lifecycle.md)
 - [Disk: writes that neither block nor read the index](disk-overlay.md)
 - [Disk: one seek per commit](disk-prewritten-log.md)
@@ -42,17 +46,21 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Disk: reading the index before serving](disk-index-preload.md)
 - [Disk: one I/O scheduler](disk-scheduler.md)
 - [Sharing a hard disk by measured time](disk-time-shares.md)
+- [Giving a rebuild's sources less to do](disk-deadlines.md)
 - [An own log, with Pebble only as its index](own-log.md)
 
 ## Extents
 
 - [Popular objects from memory](extent-read-cache.md)
 - [A contended key above the inline limit](contended-uploads.md)
+- [One more byte: hot keys above the inline limit](size-cliffs.md)
 - [Containers instead of a file per shard](extent-containers.md)
 - [A disk that fails during an upload or a read](extent-failover.md)
 - [Extent layout: unit size, shard count and throughput](extent-layout.md)
 - [Objects of 128 KiB to 8 MiB](extent-medium-objects.md)
 - [The seeks of uploads and deletions](extent-write-seeks.md)
+- [Fewer seeks for uploads](upload-seeks.md)
+- [Fewer seeks for downloads](download-seeks.md)
 - [Slow clients, paused gateways and absent servers](extent-slow-clients.md)
 - [Uploads that do not depend on the slowest server](extent-spare-shards.md)
 - [Streams on hard disks, and one large file](extent-streams.md)
@@ -60,6 +68,7 @@ The first line of an entry says whether its decision is current, superseded or r
 ## Healing
 
 - [Catching up with 50 million records](catch-up.md)
+- [Copying 50 million records in two hours](bulk-copy.md)
 - [Finding unreferenced extents](heal-garbage-collection.md)
 - [Rebuilding on hard disks](heal-hard-disks.md)
 - [One repair queue, and healing that nothing single can stop](heal-one-queue.md)
@@ -69,6 +78,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Client reads beside a rebuild, and the last gaps in its rate](heal-read-priority.md)
 - [Decoding repairs at the sources](repair-at-sources.md)
 - [One pacer, and progress from the remaining work](one-pacer.md)
+- [Pacing scans by disk time](disk-time-pacing.md)
 
 ## Peer transport
 
@@ -86,10 +96,13 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Permissions and logs that fail safely](access-and-logs.md)
 - [Proving that a copy is equal](migration-and-backup.md)
 - [CORS and lifecycle rules](bucket-rules.md)
+- [Versions in the S3 API, their expiry, and the restore of a bucket](versions-for-users.md)
 - [Many buckets, uploads and parts](large-counts.md)
 - [One cache for bucket configurations](bucket-configuration.md)
 - [Removing the records of deleted buckets](deleted-buckets.md)
 - [Expired access keys](expired-keys.md)
+- [Temporary credentials without stored state](temporary-credentials.md)
+- [Bucket policies without a new single point of failure](bucket-policies.md)
 - [Bucket usage and quotas](bucket-usage.md)
 - [A coordinator for each quota](quota-coordinator.md)
 - [Storing and caching access keys](object-access-keys.md)
@@ -99,6 +112,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [The packages of the object layer](object-packages.md)
 - [One fair queue](fair-queue.md)
 - [Credits from the disks](disk-credits.md)
+- [A bulk load of tiny objects, and their deletion](bulk-load.md)
 - [Admission control](s3-admission.md)
 - [Throughput far beyond saturation](overload-collapse.md)
 - [Idle and slow connections](s3-connections.md)
@@ -189,6 +203,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A failed disk delayed garbage collection](failed-disk-delayed-collection.md)
 - [A fatal error in Pebble blocked its caller](pebble-fatal-error.md)
 - [A format erased another program's files](format-erased-foreign-files.md)
+- [A test assumed that compaction trims every cursor](bugs/cursor-outlasted-compaction.md)
 - [A deleted table counted twice as free space](bugs/deleted-table-counted-twice.md)
 - [A disk that an earlier release had filled could not start](bugs/no-space-to-start.md)
 - [A full disk spent the space that deletions need](full-disk-reserve.md)
@@ -264,6 +279,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [After the loss of flash, a repaired shard pointed to a hole](flash-loss-restored-freed-shard.md)
 - [An addition could not be canceled after its servers had stopped](addition-could-not-be-canceled.md)
 - [An assumed freeze backdated an upload](assumed-freeze-backdated-upload.md)
+- [An upload's creation time made a late completion newer](bugs/creation-time-made-completion-newer.md)
 - [An assumed freeze was taken for a wrong clock of the client](freeze-taken-for-clock-lead.md)
 - [An idle disk did not notice that its drive was gone](idle-removed-drive.md)
 - [An interrupted automatic format was never resumed](interrupted-format.md)
@@ -375,3 +391,4 @@ The first line of an entry says whether its decision is current, superseded or r
 - [s3fs left objects after a successful rm](bug-bulk-deletion-errors.md)
 - [A PUT got 507 after the status had shown free space](bugs/full-report-outlasted-status.md)
 - [A client with a wrong clock was refused three times in the simulation](bugs/slow-refusal-of-skewed-client.md)
+- [Moves of many versions kept the status at healing in the simulation](bugs/moves-of-rows-keep-status-at-healing.md)

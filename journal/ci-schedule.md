@@ -56,6 +56,9 @@ The long tail was `test/healing` with the race detector, which waited for `go te
 The run also hung in `TestSimulation`: a goroutine waited for a mutex whose holder slept, which stops virtual time (`TestConcurrentRaisesWaitForSpace`).
 And it failed `TestRebuildOfExtentsDeliversFloorRate`, as did 9 of 26 repetitions: one more fsync had moved a disk's vote past a poll of its rebuilder. The vote now wakes the rebuilder.
 
+**The idle steps need the machine to themselves.** Beside other work, at a load of 300 on 32 cores, two seeds of slot moves reached their timeout of 600 s, and `TestExt4FullOfShards` one of 60 s.
+That test had taken 79 s to reach its wait. Outside the idle class, the whole test took 2.0 to 2.6 s in 24 runs with the race detector.
+
 ## Scenarios
 
 Of 92 scenarios of fixed bugs, chosen by their effect, 86 stayed after two runs under load. Two missed a time limit of their own, two came near the

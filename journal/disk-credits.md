@@ -1,6 +1,6 @@
 # Credits from the disks
 
-Status: current.
+Status: current. [Fewer seeks for uploads](upload-seeks.md) continues its sections on seeks and copies.
 
 ## Problem
 
@@ -146,4 +146,4 @@ credit. That limits the rate, and adds no latency for an owner below its share.
 We did not start at the garbage limit. In the measured overload, garbage settled by itself at 1.8 times the live bytes, because emptier segments are cheaper to compact.
 Refusing writes there would cost availability to save space that is free. The debt starts at a tolerance that shrinks with the free space. Only tests of one disk cover it, and
 its bound for a small log is 68 segments, where the garbage limit is 4.
-DeleteObjects takes no credits, and can still outrun compaction on a full disk.
+DeleteObjects took no credits [until later](bulk-load.md#credits).

@@ -12,7 +12,8 @@
 #   GENERATOR  binary that generates the load, if not the servers' own
 #   RATE       operations/s of the measurement "fixed-rate" (40000); the others are saturated
 #   FEATURES   default: encryption at rest; none: without it;
-#              all: also the audit log, a policy on the access key, a quota, lifecycle and CORS rules
+#              all: also the audit log, a policy on the access key, a quota, lifecycle and CORS rules;
+#              versioning: the default with a versioned bucket
 set -euo pipefail
 
 cluster=$(dirname "$0")/local-cluster.sh
@@ -25,6 +26,7 @@ features=${FEATURES:-default}
 run_measurement() {
   local name=$1
   shift
+  [[ $features != versioning ]] || set -- "$@" --versioning
   [[ $name =~ $name_pattern ]] || return 0
   SKERRY=${GENERATOR:-$directory/skerry} "$cluster" bench "$directory" "$@" \
     --warm-up 3s --duration "${DURATION:-30s}" --audit-keys 100 --json 2>"$directory/bench.log" |
@@ -65,11 +67,11 @@ enable_bucket_features() {
 }
 
 case $features in
-default) ;;
+default | versioning) ;;
 none) export SKERRY_ENCRYPTION=false ;;
 all) export EXTRA_CONFIG="audit: {directory: '$directory/audit'}" ;;
 *)
-  echo "bench-one-host.sh: FEATURES=$features, expected default, none or all" >&2
+  echo "bench-one-host.sh: FEATURES=$features, expected default, none, all or versioning" >&2
   exit 2
   ;;
 esac

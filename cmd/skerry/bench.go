@@ -32,16 +32,18 @@ type benchCommand struct {
 }
 
 type benchRunCommand struct {
-	Workload string `arg:"" help:"One of pipeline, put, get, get-popular, get-once, head, hot-key, counter, range, range-abandon, list, list-one, list-delimiter, bulk-delete, copy, multipart, download."`
+	Workload string `arg:"" help:"One of pipeline, put, get, get-popular, get-once, head, hot-key, counter, range, range-abandon, list, list-one, list-delimiter, bulk-delete, copy, multipart, download, assume-role."`
 
 	Config        string   `group:"Target" placeholder:"FILE" help:"Cluster configuration. Supplies the endpoints, credentials and erasure sets."`
 	Endpoint      []string `group:"Target" placeholder:"URL" help:"S3 URLs, with ranges such as http://node{0...47}:9000."`
 	AccessKey     string   `group:"Target" env:"SKERRY_ACCESS_KEY" help:"Access key; overrides --config."`
 	SecretKey     string   `group:"Target" env:"SKERRY_SECRET_KEY" help:"Secret key; overrides --config."`
+	SessionToken  string   `group:"Target" help:"Session token, if --access-key is temporary."`
 	Region        string   `group:"Target" help:"Signing region; by default that of --config, or us-east-1."`
 	CACertificate string   `group:"Target" placeholder:"FILE" help:"PEM certificates to trust in addition to the system's."`
 	Bucket        string   `group:"Target" default:"skerry-bench" help:"Bucket, which the load phase creates."`
 	Prefix        string   `group:"Target" default:"bench" help:"First component of every key."`
+	Versioning    bool     `group:"Target" help:"Enable the bucket's versioning in the load phase."`
 	SignPayload   bool     `group:"Target" help:"Sign the SHA-256 of each body instead of UNSIGNED-PAYLOAD."`
 
 	Phase           bench.Phase     `group:"Data" default:"all" enum:"all,load,run" help:"Write the data set (load), use an existing one (run), or both (all)."`
@@ -79,8 +81,9 @@ type benchRunCommand struct {
 
 func (c *benchRunCommand) Run(ctx context.Context) (err error) {
 	options := bench.Options{
-		AccessKey: c.AccessKey, SecretKey: c.SecretKey, Bucket: c.Bucket, Prefix: c.Prefix, SignPayload: c.SignPayload,
-		Workload: c.Workload, Phase: c.Phase, Seed: c.Seed, KeyCount: c.Keys, Sizes: c.Size,
+		AccessKey: c.AccessKey, SecretKey: c.SecretKey, SessionToken: c.SessionToken, Bucket: c.Bucket, Prefix: c.Prefix, SignPayload: c.SignPayload,
+		EnablesVersioning: c.Versioning,
+		Workload:          c.Workload, Phase: c.Phase, Seed: c.Seed, KeyCount: c.Keys, Sizes: c.Size,
 		ManifestCount: c.Manifests, FileCount: c.Files, FileSize: c.FileSize,
 		PartSize: c.PartSize, PartConcurrency: int(c.PartConcurrency), RangeSize: c.RangeSize, AuditKeyCount: c.AuditKeys,
 		Rate: c.Rate, ClientCount: c.Clients, MaxInFlight: c.MaxInFlight, MaxOperations: c.MaxOperations,

@@ -34,13 +34,14 @@ type File struct {
 	// RequireEncryption refuses disks that are not encrypted, and so makes SSE-S3 true.
 	RequireEncryption bool `yaml:"require_encryption,omitempty"`
 	// BindAddress overrides the IP address on which both ports listen.
-	BindAddress string  `yaml:"bind_address,omitempty"`
-	S3          S3      `yaml:"s3,omitempty"`
-	Memory      Memory  `yaml:"memory,omitempty"`
-	Heal        Heal    `yaml:"heal,omitempty"`
-	Audit       Audit   `yaml:"audit,omitempty"`
-	Layout      Layout  `yaml:"layout"`
-	Secrets     Secrets `yaml:"secrets"`
+	BindAddress string   `yaml:"bind_address,omitempty"`
+	S3          S3       `yaml:"s3,omitempty"`
+	Memory      Memory   `yaml:"memory,omitempty"`
+	Heal        Heal     `yaml:"heal,omitempty"`
+	Audit       Audit    `yaml:"audit,omitempty"`
+	Identity    Identity `yaml:"identity,omitempty"`
+	Layout      Layout   `yaml:"layout"`
+	Secrets     Secrets  `yaml:"secrets"`
 }
 
 // ServerGroup describes servers that differ only in their host.

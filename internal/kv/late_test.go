@@ -75,6 +75,19 @@ func TestWriteThatMeetsAFreezeAtItsStartIsRefusedWhateverItsKeyHolds(t *testing.
 	})
 }
 
+// The upload that the request names was created under clocks that were an hour ahead.
+func TestCreationTimeAfterItsArrivalDoesNotMakeARequestNewer(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key := record.Key{Name: "Key"}
+		write := c.Nodes[0].Records.BeginWrite(t.Context(), client.WriteRules{Key: key, SentAfter: time.Now().Add(time.Hour)})
+		time.Sleep(6 * time.Second)
+		writeText(t, c.Nodes[1].Records, key, "newer")
+		_, err := write.Write(t.Context(), key, record.Write{Delete: true})
+		require.ErrorIs(t, err, record.ErrTooLate)
+		requireText(t, c, key, "newer")
+	})
+}
+
 // The write leaves its gateway in time and under a new ticket, and is delayed on its way to the holder.
 func TestHolderEnforcesTheAgeOfARequest(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {

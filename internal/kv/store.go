@@ -50,14 +50,15 @@ func NewStore(options Options) *Store {
 	clientCacheBytes := min(cacheBytes/8, maxClientCacheBytes)
 	stalls := options.Transport.Clock().Stalls()
 	refusals := sendtime.NewRefusals(options.Transport, stalls)
+	gateway := client.New(client.Options{
+		Sets: options.Replicas.Sets(), Clock: stalls, Refusals: refusals,
+		CacheBytes: clientCacheBytes, ScanBytes: options.ScanBytes, TombstoneAge: options.TombstoneAge,
+	})
 	return &Store{
-		Client: client.New(client.Options{
-			Sets: options.Replicas.Sets(), Clock: stalls, Refusals: refusals,
-			CacheBytes: clientCacheBytes, ScanBytes: options.ScanBytes, TombstoneAge: options.TombstoneAge,
-		}),
+		Client:   gateway,
 		Refusals: refusals,
 		Intents:  intent.NewRegistry(options.Transport),
-		Holder:   holder.New(options.Transport, options.Locks, options.Replicas, cacheBytes-clientCacheBytes),
+		Holder:   holder.New(options.Transport, options.Locks, options.Replicas, gateway, cacheBytes-clientCacheBytes),
 	}
 }
 

@@ -28,18 +28,21 @@ type Options struct {
 	Writer  *reference.Writer
 	// InitialFormatVersion is the format version with which the cluster was created.
 	InitialFormatVersion format.Version
+	// CacheBytes bounds the cached prefixes of popular objects.
+	CacheBytes int64
 	// AdmitWrite returns an error if the quota of bucket has no room for size more bytes. They stay reserved until endWrite,
 	// unless confirmWrite fails.
 	AdmitWrite func(ctx context.Context, bucket string, size int64) (confirmWrite func(context.Context) error, endWrite func(), err error)
 }
 
-// Store executes the S3 operations on objects. It has no state and no background goroutines.
+// Store executes the S3 operations on objects. It has no background goroutines.
 type Store struct {
 	layout     *topology.Tracker
 	records    *kv.Store
 	extents    *extentclient.Client
 	buckets    *bucket.Catalog
 	writer     *reference.Writer
+	hot        *hotKeys
 	admitWrite func(ctx context.Context, bucket string, size int64) (confirmWrite func(context.Context) error, endWrite func(), err error)
 
 	initialFormatVersion format.Version
@@ -50,7 +53,7 @@ type Store struct {
 func NewStore(options Options) *Store {
 	return &Store{
 		layout: options.Layout, records: options.Records, extents: options.Extents,
-		buckets: options.Buckets, writer: options.Writer, admitWrite: options.AdmitWrite,
+		buckets: options.Buckets, writer: options.Writer, admitWrite: options.AdmitWrite, hot: newHotKeys(options.CacheBytes),
 		initialFormatVersion: options.InitialFormatVersion, createdAt: time.Now(),
 	}
 }

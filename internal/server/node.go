@@ -164,6 +164,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	n.Admission = admission.NewController(admission.Options{
 		MaxRequests: cluster.S3.MaxRequests, MaxBufferedBytes: int64(cluster.Memory.RequestBuffers),
 		NewWriteWindow: func(set int) *credit.Window { return admission.NewWriteWindow(n.Transport, n.Sets.Get(set)) },
+		HasHardDisks:   n.hasHardDisks,
 	})
 	credit.Serve(n.Transport, n.Sets, rpc.GrantRecordCredit, n.getRecordSupply)
 	n.Expiry = expiry.NewScheduler(expiry.Options{
@@ -181,7 +182,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 		Layout: n.Layout, LayoutRecord: n.LayoutRecord, ListMoves: n.Mover.ListProgress, ReadAccounts: n.Mover.ReadAccounts,
 		Config: cluster, Version: options.Version, Transport: n.Transport, Disks: n.Disks, Replicas: n.Replicas,
 		Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, References: n.References, Uploads: n.Uploads,
-		Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
+		Objects: n.Objects, Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
 		Traffic: n.Traffic, Upgrade: n.Upgrade, Quotas: n.Quotas, Expiry: n.Expiry, Logger: options.Logger,
 	})
 	n.Audit = newAuditLog(options)
@@ -199,11 +200,21 @@ func NewNode(options NodeOptions) (*Node, error) {
 		Machine: cluster.Servers[options.Self].Machine, Fingerprint: fingerprint, Logger: options.Logger,
 	})
 	n.Quotas.Start(quota.Options{
-		ListQuotas: n.Buckets.ListQuotas, MeasureUsage: n.Admin.MeasureUsage, CleanUpUploads: n.Uploads.CleanUpBucket,
+		ListQuotas: n.Configurations.ListQuotas, WatchQuotas: n.Configurations.WatchQuotas,
+		MeasureUsage: n.Admin.MeasureUsage, CleanUpUploads: n.Uploads.CleanUpBucket,
 		ListDisks: n.Disks.ListDisks, Logger: options.Logger,
 	})
 	n.Expiry.Start()
 	return n, nil
+}
+
+func (n *Node) hasHardDisks() bool {
+	for set := range n.Layout.Current().Sets {
+		if store := n.Replicas.Store(set); store != nil && store.IsRotating() {
+			return true
+		}
+	}
+	return false
 }
 
 func (n *Node) getRecordSupply(set int) (credit.Supply, error) {
@@ -264,7 +275,7 @@ func (n *Node) createServices(cluster *config.Config, catchUpLimits catchup.Limi
 		return err
 	}
 	n.createExtentServices(cluster.Memory, logger)
-	n.createObjectLayer(cluster.InitialFormatVersion, logger)
+	n.createObjectLayer(cluster.InitialFormatVersion, int64(cluster.Memory.ObjectCache), logger)
 	services := local.Services{
 		Replicas: n.Replicas, Records: n.Records, Extents: n.Extents, Reconstructor: n.Reconstructor,
 		References: n.References, ExpireUploads: n.expireUploads, ResolveReceipts: n.Uploads.ResolveReceipts,

@@ -19,6 +19,7 @@ import (
 	"skerry/internal/testutil/faultfs"
 	"skerry/test/cluster"
 	"skerry/test/history"
+	"skerry/test/history/versions"
 )
 
 var (
@@ -32,11 +33,17 @@ var (
 const rapidReclamation = "heal: {sweep_cycle: 2m, garbage_grace: 2s, tombstone_age: 2s, upload_expiry: 2m}\n"
 
 // The seed determines the faults and the requests, but not their interleaving.
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { testRandomFaults(t, false) }
+
+// Versioning is enabled under load, and suspended during one round of faults in four.
+func TestRandomFaultsWithVersions(t *testing.T) { testRandomFaults(t, true) }
+
+func testRandomFaults(t *testing.T, usesVersions bool) {
 	f := startFixture(t, cluster.Options{
 		ServerCount: *serverCount, DisksPerServer: 2, ParityCount: *faultParity, ExtraConfig: rapidReclamation, InjectsFaults: true,
 	}, 2*time.Second)
 	in := &injector{fixture: f, random: rand.New(rand.NewPCG(*faultSeed, 0)), parityCount: f.config.Topology.Geometry.ParityCount}
+	in.usesVersions = usesVersions
 	in.startClients()
 	hotKey := history.FormatSharedKey(0)
 	f.waitForWrites(hotKey, 5)
@@ -45,6 +52,9 @@ func TestRandomFaults(t *testing.T) {
 		faults := in.listFaults()
 		in.random.Shuffle(len(faults), func(a, b int) { faults[a], faults[b] = faults[b], faults[a] })
 		for len(faults) > 0 {
+			if usesVersions {
+				in.chooseVersioning()
+			}
 			faults = in.runRound(faults)
 			f.waitForWrites(hotKey, 1)
 		}
@@ -61,6 +71,15 @@ func TestRandomFaults(t *testing.T) {
 	f.Logf("%d reads met a bad sector", f.CountFailedReads())
 	in.restartWithout(in.random.Perm(*serverCount)[:in.parityCount])
 	f.readBack()
+}
+
+func (in *injector) chooseVersioning() {
+	mode := versions.Enabled
+	if in.recorder.HasVersions() && in.random.IntN(4) == 0 {
+		mode = versions.Suspended
+	}
+	in.logEvent("versioning " + string(mode))
+	require.NoError(in, in.recorder.SetVersioning(newRecoveryContext(in.T), mode))
 }
 
 // killUntilOutcomesAreFinal kills parityCount servers of a healthy cluster under load, and reads every
@@ -100,6 +119,7 @@ type injector struct {
 	parityCount      int
 	damagedCount     int
 	needsSweep       bool
+	usesVersions     bool
 	snapshotServer   int
 	stopClients      func()
 	clientsStartTime time.Time
@@ -191,7 +211,9 @@ func (in *injector) sleepUpTo(limit time.Duration) {
 
 func (in *injector) startClients() {
 	in.clientsStartTime = time.Now()
-	in.stopClients = in.startWorkload(history.Workload{Seed: in.random.Uint64(), ClientCount: 32, SkewedClientCount: 8, Rate: *requestRate})
+	in.stopClients = in.startWorkload(history.Workload{
+		Seed: in.random.Uint64(), ClientCount: 32, SkewedClientCount: 8, Rate: *requestRate, UsesVersions: in.usesVersions,
+	})
 }
 
 // restoreRedundancy requires healing to complete under load. It then stops the

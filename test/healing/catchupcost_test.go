@@ -17,6 +17,7 @@ import (
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/server"
+	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testnode"
 )
@@ -27,7 +28,7 @@ const catchUpServerCount = 8
 
 func runWithLowCatchUpLimits(t *testing.T, test func(*fixture)) {
 	configure := func(options *server.NodeOptions) {
-		options.CatchUpLimits = catchup.Limits{MissedWriteCount: 64, ChangePageSize: 32, DigestPageSize: 2048}
+		options.CatchUpLimits = catchup.Limits{MissedWriteCount: 64, ChangePageSize: 32, DigestPageSize: 2048, MinWindowKeyCount: 500}
 		options.Store.SegmentSize = 1 << 20
 	}
 	runSimulation(t, testnode.Options{ServerCount: catchUpServerCount, Configure: configure}, func(f *fixture) {
@@ -216,8 +217,21 @@ func TestTrimmedCursorContinuesInLogOrder(t *testing.T) {
 		f.writeRecords("equal", 100)
 		time.Sleep(5 * time.Second)
 		f.cluster.Stop(damagedServer)
+		var cursors []disk.Cursor
+		for peer := range damagedServer {
+			cursors = append(cursors, f.getStore(peer).Head())
+		}
+		isAnyRetained := func() bool {
+			for peer, cursor := range cursors {
+				if _, isRetained := f.getStore(peer).Resolve(cursor); isRetained {
+					return true
+				}
+			}
+			return false
+		}
 		// The overwrites make the peers compact their logs.
-		for range 4 {
+		for round := 0; round < 4 || isAnyRetained(); round++ {
+			require.Less(f, round, 100, "the peers must trim their changes")
 			f.writeRecords("missed", missedCount)
 			time.Sleep(30 * time.Second)
 		}

@@ -42,6 +42,12 @@ const (
 	listPrefix   operationKind = "listPrefix"
 	createBucket operationKind = "createBucket"
 	deleteBucket operationKind = "deleteBucket"
+
+	readVersion    operationKind = "readVersion"
+	listVersions   operationKind = "listVersions"
+	removeVersions operationKind = "removeVersions"
+	tagVersion     operationKind = "tagVersion"
+	setVersioning  operationKind = "setVersioning"
 )
 
 type outcome string
@@ -89,13 +95,15 @@ type operation struct {
 	// processingTime is how long the gateway works on a write before it can commit it.
 	processingTime time.Duration
 	writeLimits    // set by the checker
+	versionFields
 }
 
 func (op operation) isCompletion() bool { return op.uploadCreation != instant{} }
 
 func (op operation) String() string {
 	return fmt.Sprintf("%s %v etag=%.8q ifMatch=%.8q ifAbsent=%t: %s, %s [%.6f, %.6f]",
-		op.kind, op.key, op.etag, op.ifMatch, op.ifAbsent, op.outcome, op.ending, op.call.elapsed.Seconds(), op.response.elapsed.Seconds())
+		op.kind, op.key, op.etag, op.ifMatch, op.ifAbsent, op.outcome, op.ending, op.call.elapsed.Seconds(), op.response.elapsed.Seconds()) +
+		op.formatVersions()
 }
 
 type history struct {
@@ -105,6 +113,8 @@ type history struct {
 	quorumPeriods []period
 	// serverClockError is the final result of getMajorityClockError.
 	serverClockError time.Duration
+	// isComplete is set once the versions of every key have been listed for the last time.
+	isComplete bool
 }
 
 func (h *history) addQuorumPeriod(added period) {

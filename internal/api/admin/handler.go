@@ -57,6 +57,7 @@ func (s *CommandServer) RegisterRoutes(routes *http.ServeMux) {
 	handleQuery(api, "config", func(context.Context, url.Values) (PublicConfig, error) { return s.GetPublicConfig(), nil })
 	handleQuery(api, "upgrade", func(ctx context.Context, _ url.Values) (UpgradeStatus, error) { return s.GetUpgradeStatus(ctx), nil })
 	handleQuery(api, "keys", func(ctx context.Context, _ url.Values) ([]Key, error) { return s.ListKeys(ctx) })
+	handleQuery(api, "roles", func(ctx context.Context, _ url.Values) ([]Role, error) { return s.ListRoles(ctx) })
 	handleQuery(api, "uploads", func(ctx context.Context, _ url.Values) (UploadReport, error) { return s.MeasureUploads(ctx) })
 	handleQuery(api, "usage", func(ctx context.Context, _ url.Values) (UsageReport, error) { return s.ReportUsage(ctx) })
 	handleQuery(api, "locks", func(ctx context.Context, query url.Values) (LockReport, error) {
@@ -75,11 +76,12 @@ func (s *CommandServer) RegisterRoutes(routes *http.ServeMux) {
 		if err != nil {
 			return ObjectLocation{}, err
 		}
-		return s.LocateObject(ctx, LocateRequest{Bucket: query.Get("bucket"), Key: query.Get("key"), Verify: shouldVerify})
+		return s.LocateObject(ctx, LocateRequest{Bucket: query.Get("bucket"), Key: query.Get("key"), VersionID: query.Get("version_id"), Verify: shouldVerify})
 	})
 	handleQuery(api, "layout", func(ctx context.Context, _ url.Values) (EncodedLayout, error) { return s.GetLayout(ctx) })
 	s.registerCopyRoutes(api)
 	handleCommand(api, "bucket/quota", s.SetQuota)
+	handleCommand(api, "bucket/restore", s.RestoreBucket)
 	handleCommand(api, "cluster/add", s.AddServers)
 	handleCommand(api, "cluster/remove", s.RemoveServers)
 	handleCommand(api, "drain", s.DrainServer)
@@ -90,6 +92,8 @@ func (s *CommandServer) RegisterRoutes(routes *http.ServeMux) {
 	handleCommand(api, "keys/create", s.CreateKey)
 	handleCommand(api, "keys/revoke", s.RevokeKey)
 	handleCommand(api, "keys/reset", s.ResetKeys)
+	handleCommand(api, "roles/create", s.CreateRole)
+	handleCommand(api, "roles/delete", s.DeleteRole)
 	handleCommand(api, "config/check", s.CheckConfig)
 	handleCommand(api, "secrets/prepare-retirement", s.PrepareRetirement)
 	handleCommand(api, "upgrade/finalize", s.FinalizeUpgrade)
@@ -141,9 +145,9 @@ func WriteResult[Reply any](w http.ResponseWriter, reply Reply, err error) {
 	switch {
 	case err == nil:
 		writeJSON(w, http.StatusOK, reply)
-	case errors.Is(err, ErrInvalidRequest), errors.Is(err, access.ErrInvalidKey), errors.Is(err, format.ErrNotFinalized):
+	case errors.Is(err, ErrInvalidRequest), errors.Is(err, access.ErrInvalidKey), errors.Is(err, access.ErrInvalidRole), errors.Is(err, format.ErrNotFinalized):
 		writeError(w, http.StatusBadRequest, err)
-	case errors.Is(err, access.ErrUnknownKey), errors.Is(err, s3error.ErrNoSuchBucket):
+	case errors.Is(err, access.ErrUnknownKey), errors.Is(err, access.ErrUnknownRole), errors.Is(err, s3error.ErrNoSuchBucket):
 		writeError(w, http.StatusNotFound, err)
 	case errors.Is(err, errRetired):
 		writeError(w, http.StatusMisdirectedRequest, err)

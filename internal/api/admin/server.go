@@ -30,6 +30,7 @@ import (
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/maintenance/quota"
 	"skerry/internal/maintenance/upgrade"
+	"skerry/internal/object"
 	"skerry/internal/object/access"
 	"skerry/internal/object/bucket"
 	"skerry/internal/object/multipart"
@@ -57,6 +58,7 @@ type Options struct {
 	Records      *kv.Store
 	Extents      *extentclient.Client
 	Buckets      *bucket.Catalog
+	Objects      *object.Store
 	References   *reference.Tracker
 	Uploads      *multipart.Coordinator
 	Keys         *access.KeyStore

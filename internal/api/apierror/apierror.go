@@ -57,6 +57,8 @@ var errorCodes = [...]struct {
 	{s3error.ErrPreconditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"},
 	{s3error.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"},
 	{s3error.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"},
+	{s3error.ErrNoSuchVersion, http.StatusNotFound, "NoSuchVersion"},
+	{s3error.ErrDeleteMarker, http.StatusMethodNotAllowed, "MethodNotAllowed"},
 	{s3error.ErrNotModified, http.StatusPreconditionFailed, "PreconditionFailed"}, // of a copy source
 	{s3error.ErrInvalidRange, http.StatusRequestedRangeNotSatisfiable, "InvalidRange"},
 	{s3error.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},
@@ -83,6 +85,9 @@ var errorCodes = [...]struct {
 	{format.ErrNotFinalized, http.StatusBadRequest, "InvalidRequest"},
 
 	{access.ErrUnknownKey, http.StatusForbidden, "InvalidAccessKeyId"},
+	{access.ErrDenied, http.StatusForbidden, "AccessDenied"},
+	{access.ErrInvalidToken, http.StatusBadRequest, "InvalidToken"},
+	{access.ErrExpiredToken, http.StatusBadRequest, "ExpiredToken"},
 	{sigv4.ErrAnonymous, http.StatusForbidden, "AccessDenied"},
 	{sigv4.ErrMissingDate, http.StatusForbidden, "AccessDenied"},
 	{sigv4.ErrExpired, http.StatusForbidden, "AccessDenied"},
@@ -101,6 +106,7 @@ var errorCodes = [...]struct {
 	{s3error.ErrOperationAborted, http.StatusServiceUnavailable, "SlowDown"}, // few clients retry S3's 409
 	{record.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"},
 	{s3error.ErrCompletionUndecidable, http.StatusServiceUnavailable, "ServiceUnavailable"},
+	{sendtime.ErrUnauthorized, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{record.ErrTooLate, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{record.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{extent.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},

@@ -16,6 +16,8 @@ type arguments struct {
 	header      http.Header
 	query       url.Values
 	bucket, key string
+	// versionID is empty for the current version. authorizeOperation sets it.
+	versionID string
 }
 
 // parseCount parses the non-negative integer parameter name. Empty text gives defaultValue.

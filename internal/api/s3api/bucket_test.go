@@ -103,7 +103,7 @@ func TestFixedAnswers(t *testing.T) {
 func TestUnsupportedFeaturesChangeNothing(t *testing.T) {
 	f := newFixture(t, s3api.Options{})
 	for _, requestLine := range []string{
-		"PUT /bucket?versioning", "DELETE /bucket?policy", "PUT /bucket?replication", "POST /bucket", "PUT /bucket/key?retention",
+		"PUT /bucket?logging", "DELETE /bucket?website", "PUT /bucket?replication", "POST /bucket", "PUT /bucket/key?retention",
 		"PUT /bucket/key?renameObject", "POST /bucket/key?select&select-type=2", "PUT /bucket/key?acl&tagging",
 	} {
 		f.sendRequest(requestLine, "").expectStatus("501 NotImplemented")

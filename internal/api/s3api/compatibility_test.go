@@ -20,7 +20,7 @@ import (
 func TestAbsentBucketConfigurations(t *testing.T) {
 	f := newFixture(t, s3api.Options{})
 	for subresource, expected := range map[string]string{
-		"policy": "404 NoSuchBucketPolicy", "encryption": "404 ServerSideEncryptionConfigurationNotFoundError",
+		"website": "404 NoSuchWebsiteConfiguration", "encryption": "404 ServerSideEncryptionConfigurationNotFoundError",
 		"replication": "404 ReplicationConfigurationNotFoundError", "notification": "200", "requestPayment": "200",
 	} {
 		f.sendRequest("GET /bucket?"+subresource, "").expectStatus(expected)

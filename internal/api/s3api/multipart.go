@@ -121,6 +121,7 @@ func (r *request) completeUpload() error {
 		location.Scheme = "https"
 	}
 	r.setExpirationHeader(&info)
+	r.reportNewVersion(&info)
 	return writeXML(r, "CompleteMultipartUploadResult", completeResult{
 		location.String(), r.bucket, r.key, s3xml.NewETag(info.ETag), newChecksumElement(info.Checksum), info.Checksum.Type(),
 	})

@@ -11,9 +11,9 @@ import (
 
 // Inputs that several operations share.
 var (
-	versionInputs = acceptParameters("versionId")
+	versionInputs = acceptParameters(versionIDParameter)
 	listInputs    = acceptParameters("prefix", "delimiter", "encoding-type")
-	// objectListInputs are those of request.readObjectPage.
+	// objectListInputs are those of request.parseObjectPage.
 	objectListInputs = mergeInputs(listInputs, acceptParameters("max-keys"))
 	readInputs       = mergeInputs(versionInputs, acceptParameters("partNumber"), acceptParameters(s3header.ListOverrideParameters()...),
 		acceptHeaders("Range", "If-Range", "If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since"),
@@ -64,6 +64,8 @@ func listConfigurationOperations() []*operation {
 		newOperation("GET /bucket?encryption", "GetBucketEncryption", policy.GetEncryptionConfiguration, (*request).getBucketEncryption),
 		newOperation("PUT /bucket?encryption", "PutBucketEncryption", policy.PutEncryptionConfiguration, (*request).putBucketEncryption, bodyInputs),
 		newOperation("DELETE /bucket?encryption", "DeleteBucketEncryption", policy.PutEncryptionConfiguration, (*request).deleteBucketEncryption),
+		newOperation("GET /bucket?versioning", "GetBucketVersioning", policy.GetBucketVersioning, (*request).getBucketVersioning),
+		newOperation("PUT /bucket?versioning", "PutBucketVersioning", policy.PutBucketVersioning, (*request).putBucketVersioning, bodyInputs),
 		newOperation("GET /bucket?cors", "GetBucketCors", policy.GetBucketCORS, (*request).getCORSRules),
 		newOperation("PUT /bucket?cors", "PutBucketCors", policy.PutBucketCORS, (*request).putCORSRules, bodyInputs),
 		newOperation("DELETE /bucket?cors", "DeleteBucketCors", policy.PutBucketCORS, (*request).deleteCORSRules),
@@ -73,11 +75,18 @@ func listConfigurationOperations() []*operation {
 		newOperation("PUT /bucket?lifecycle", "PutBucketLifecycleConfiguration", policy.PutLifecycleConfiguration, (*request).putLifecycleRules,
 			bodyInputs, acceptHeaders(minimumSizeHeader)),
 		newOperation("DELETE /bucket?lifecycle", "DeleteBucketLifecycle", policy.PutLifecycleConfiguration, (*request).deleteLifecycleRules),
+		newOperation("GET /bucket?policy", "GetBucketPolicy", policy.GetBucketPolicy, (*request).getBucketPolicy),
+		newOperation("PUT /bucket?policy", "PutBucketPolicy", policy.PutBucketPolicy, (*request).putBucketPolicy, bodyInputs, acceptHeaders(selfAccessHeader)),
+		newOperation("DELETE /bucket?policy", "DeleteBucketPolicy", policy.DeleteBucketPolicy, (*request).deleteBucketPolicy),
+		newOperation("GET /bucket?policyStatus", "GetBucketPolicyStatus", policy.GetBucketPolicyStatus, (*request).getBucketPolicyStatus),
+		newOperation("GET /bucket?publicAccessBlock", "GetPublicAccessBlock", policy.GetBucketPublicAccessBlock, (*request).getPublicAccessBlock),
+		newOperation("PUT /bucket?publicAccessBlock", "PutPublicAccessBlock", policy.PutBucketPublicAccessBlock, (*request).putPublicAccessBlock, bodyInputs),
+		newOperation("DELETE /bucket?publicAccessBlock", "DeletePublicAccessBlock", policy.PutBucketPublicAccessBlock, (*request).deletePublicAccessBlock),
 	}
 }
 
 // listFixedOperations answers for the bucket features that cannot be enabled as S3 does for a
-// bucket without them. Clients do not read 501 as "absent": mc, for one, shows the bucket as public.
+// bucket without them. Clients do not read 501 as "absent".
 func listFixedOperations() []*operation {
 	reportAbsence := func(code string) func(*request) error {
 		return func(r *request) error {
@@ -88,14 +97,10 @@ func listFixedOperations() []*operation {
 		return func(r *request) error { return writeFixedXML(r, rootName, document) }
 	}
 	return []*operation{
-		newOperation("GET /bucket?policy", "GetBucketPolicy", policy.GetBucketPolicy, reportAbsence("NoSuchBucketPolicy")),
-		newOperation("GET /bucket?policyStatus", "GetBucketPolicyStatus", policy.GetBucketPolicyStatus, reportAbsence("NoSuchBucketPolicy")),
 		newOperation("GET /bucket?object-lock", "GetObjectLockConfiguration", policy.GetBucketObjectLockConfiguration, reportAbsence("ObjectLockConfigurationNotFoundError")),
 		newOperation("GET /bucket?replication", "GetBucketReplication", policy.GetReplicationConfiguration, reportAbsence("ReplicationConfigurationNotFoundError")),
 		newOperation("GET /bucket?website", "GetBucketWebsite", policy.GetBucketWebsite, reportAbsence("NoSuchWebsiteConfiguration")),
 		newOperation("GET /bucket?ownershipControls", "GetBucketOwnershipControls", policy.GetBucketOwnershipControls, reportAbsence("OwnershipControlsNotFoundError")),
-		newOperation("GET /bucket?publicAccessBlock", "GetPublicAccessBlock", policy.GetBucketPublicAccessBlock, reportAbsence("NoSuchPublicAccessBlockConfiguration")),
-		newOperation("GET /bucket?versioning", "GetBucketVersioning", policy.GetBucketVersioning, reportDocument("VersioningConfiguration", "")),
 		newOperation("GET /bucket?notification", "GetBucketNotificationConfiguration", policy.GetBucketNotification, reportDocument("NotificationConfiguration", "")),
 		newOperation("GET /bucket?logging", "GetBucketLogging", policy.GetBucketLogging, reportDocument("BucketLoggingStatus", "")),
 		newOperation("GET /bucket?accelerate", "GetBucketAccelerateConfiguration", policy.GetAccelerateConfiguration, reportDocument("AccelerateConfiguration", "")),
@@ -122,10 +127,10 @@ func listObjectOperations() []*operation {
 		newOperation("PUT /bucket/key?acl", "PutObjectAcl", policy.PutObjectACL, (*request).putACL, versionInputs, bodyInputs, aclInputs),
 
 		newOperation("POST /bucket/key?uploads", "CreateMultipartUpload", policy.PutObject, (*request).createUpload,
-			metadataInputs, writeConditionInputs, algorithmInputs, checksumTypeInputs),
-		newOperation("PUT /bucket/key?uploadId", "UploadPart", policy.PutObject, (*request).uploadPart, dataInputs, acceptParameters("partNumber")).withClass(partUpload),
+			metadataInputs, writeConditionInputs, algorithmInputs, checksumTypeInputs).asUploadStep(),
+		newOperation("PUT /bucket/key?uploadId", "UploadPart", policy.PutObject, (*request).uploadPart, dataInputs, acceptParameters("partNumber")).withClass(partUpload).asUploadStep(),
 		newOperation("COPY /bucket/key?uploadId", "UploadPartCopy", policy.PutObject, (*request).copyPart,
-			copySourceInputs, acceptParameters("partNumber"), acceptHeaders(copyRangeHeader)),
+			copySourceInputs, acceptParameters("partNumber"), acceptHeaders(copyRangeHeader)).asUploadStep(),
 		newOperation("POST /bucket/key?uploadId", "CompleteMultipartUpload", policy.PutObject, (*request).completeUpload,
 			inputs{hasBody: true}, checksumInputs, checksumTypeInputs, writeConditionInputs, acceptHeaders(objectSizeHeader, encryptionHeader)),
 		newOperation("DELETE /bucket/key?uploadId", "AbortMultipartUpload", policy.AbortMultipartUpload, (*request).abortUpload),
@@ -139,7 +144,6 @@ func listUnsupportedOperations() []*operation {
 	listenInputs := acceptParameters("prefix", "suffix", "ping")
 	return []*operation{
 		newUnsupportedOperation("POST /bucket", "PostObject", "an HTML form upload"),
-		newUnsupportedOperation("POST /", queryAPIName, "a request to STS, IAM or another service than S3"),
 		newUnsupportedOperation("GET /?events", "ListenNotification", "listening for events", listenInputs),
 		newUnsupportedOperation("GET /bucket?events", "ListenBucketNotification", "listening for events", listenInputs),
 	}

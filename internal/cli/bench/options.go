@@ -44,14 +44,17 @@ var seededWorkloads = []string{"pipeline", "get", "get-popular", "head", "list"}
 // Options configures Run. KeyCount, Sizes and ClientCount take the workload's
 // default when they are zero.
 type Options struct {
-	Endpoints   []string
-	TLS         *tls.Config
-	AccessKey   string
-	SecretKey   string
-	Region      string
-	Bucket      string
-	Prefix      string
-	SignPayload bool
+	Endpoints    []string
+	TLS          *tls.Config
+	AccessKey    string
+	SecretKey    string
+	SessionToken string
+	Region       string
+	Bucket       string
+	Prefix       string
+	SignPayload  bool
+	// EnablesVersioning makes PhaseLoad enable the bucket's versioning.
+	EnablesVersioning bool
 
 	Workload string
 	Phase    Phase

@@ -19,6 +19,9 @@ func FormatLocation(location admin.ObjectLocation) string {
 	d.addRow("Set:", strconv.Itoa(location.Set))
 	d.addRow("Lock holder:", location.Holder)
 	d.addRow("Version:", describeVersion(location))
+	if location.VersionID != "" {
+		d.addRow("Version ID:", location.VersionID)
+	}
 	if location.Found && !location.Deleted {
 		d.addRow("Data:", describeData(location))
 	}
@@ -38,6 +41,8 @@ func describeVersion(location admin.ObjectLocation) string {
 	switch {
 	case !location.Found:
 		return "none on any reachable disk"
+	case location.IsDeleteMarker:
+		return version + ", delete marker"
 	case location.Deleted:
 		return version + ", deleted"
 	default:

@@ -62,6 +62,8 @@ type Plan struct {
 	// ReadsShards means that each request costs a seek. Unless the hedge budget
 	// pays for other disks, the round then fails if one refuses with errcode.Overloaded.
 	ReadsShards bool
+	// Rotation is the number of successors that the round skips after this server's own disk, and asks last.
+	Rotation int
 
 	// MemoryMethod, if set, replaces Method. A disk refuses it with errcode.IndexNotCached instead of seeking, and gets
 	// Method only after all other readable disks have been asked. Both must be safe to repeat.
@@ -392,9 +394,9 @@ func (r *Round) selectTargetsLocked(count int) step {
 	next := step{uncached: r.uncached, firstRank: r.requestCount}
 	unavailable := r.asked | r.plan.Excluded
 	if r.uncached != 0 {
-		next.targets = r.set.selectPositions(count, unavailable|r.uncached|^r.set.ReadablePositions(), true)
+		next.targets = r.set.selectPositions(count, unavailable|r.uncached|^r.set.ReadablePositions(), true, r.plan.Rotation)
 	}
-	next.targets |= r.set.selectPositions(count-next.targets.Count(), unavailable|next.targets, !r.plan.ReadsShards)
+	next.targets |= r.set.selectPositions(count-next.targets.Count(), unavailable|next.targets, !r.plan.ReadsShards, r.plan.Rotation)
 	r.asked |= next.targets
 	r.requestCount += next.targets.Count()
 	return next

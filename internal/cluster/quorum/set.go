@@ -99,8 +99,8 @@ func (s *Set) findFastPositions() (fast diskset.Mask) {
 }
 
 // selectPositions returns up to count preferred positions outside excluded:
-// fast ones, then healthy ones, then responsive ones, then any.
-func (s *Set) selectPositions(count int, excluded diskset.Mask, avoidsSlowIndexes bool) (selected diskset.Mask) {
+// fast ones, then healthy ones, then responsive ones, then any. rotation is Plan.Rotation.
+func (s *Set) selectPositions(count int, excluded diskset.Mask, avoidsSlowIndexes bool, rotation int) (selected diskset.Mask) {
 	if count == 0 {
 		return 0
 	}
@@ -115,8 +115,12 @@ func (s *Set) selectPositions(count int, excluded diskset.Mask, avoidsSlowIndexe
 			healthy &^= diskset.MaskOf(position)
 		}
 	}
+	order := s.preference
+	if start := 1 + rotation%max(1, len(order)-1); start > 1 {
+		order = slices.Concat(order[:1], order[start:], order[1:start])
+	}
 	for _, tier := range [...]diskset.Mask{healthy & s.findFastPositions(), healthy, readable, responsive, s.AllPositions()} {
-		for _, position := range s.preference {
+		for _, position := range order {
 			selected |= tier &^ excluded & diskset.MaskOf(position)
 			if selected.Count() == count {
 				return selected
@@ -128,7 +132,7 @@ func (s *Set) selectPositions(count int, excluded diskset.Mask, avoidsSlowIndexe
 
 // SelectIndexReaders returns up to count of candidates, preferring disks that answer promptly.
 func (s *Set) SelectIndexReaders(count int, candidates diskset.Mask) diskset.Mask {
-	return s.selectPositions(count, s.AllPositions()&^candidates, true)
+	return s.selectPositions(count, s.AllPositions()&^candidates, true, 0)
 }
 
 // Notify sends a one-way message that starts with AppendPrefix to each of targets.

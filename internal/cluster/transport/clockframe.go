@@ -40,8 +40,8 @@ func (s *sender) setPeerTimestamp(timestamp time.Duration) (isFirst bool) {
 	return isFirst
 }
 
-// requestClockSample makes peer answer a new sample, if it is connected.
-func (t *Transport) requestClockSample(peer int) {
+// RequestClockSample makes peer answer a new sample, if it is connected.
+func (t *Transport) RequestClockSample(peer int) {
 	if s := t.getPeer(peer).session.Load(); s != nil {
 		s.sender.sendClockSample(requestsClockSample)
 	}

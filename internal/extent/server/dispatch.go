@@ -22,9 +22,6 @@ const (
 	// uploads cannot displace reads or healing. Each is charged its payload, and requestOverheadBytes for its goroutine and reply.
 	defaultMaxQueuedBytes = 256 << 20
 	requestOverheadBytes  = 32 << 10
-	// maxBulkReads bounds one disk's read buffers, and keeps downloads from
-	// filling the disk's queue ahead of small requests.
-	maxBulkReads = 8
 )
 
 // diskState is the protocol state of one open store. The requests of a hung disk may never
@@ -35,17 +32,20 @@ type diskState struct {
 
 	mutex   sync.Mutex
 	uploads map[disk.ExtentID]*shardUpload
+	// waitingReads has the requests that wait for bulkReads, oldest first.
+	waitingReads map[objectReader][]*bulkRead
 	// abortedIDs keeps a write that arrives after its abort from starting a new upload.
 	abortedIDs recentIDs
 }
 
 func (s *Server) newDiskState(store *disk.Store) *diskState {
 	return &diskState{
-		store:       store,
-		uploadBytes: semaphore.NewWeighted(s.maxQueuedBytes),
-		otherBytes:  semaphore.NewWeighted(s.maxQueuedBytes),
-		bulkReads:   semaphore.NewWeighted(maxBulkReads),
-		uploads:     make(map[disk.ExtentID]*shardUpload),
+		store:        store,
+		uploadBytes:  semaphore.NewWeighted(s.maxQueuedBytes),
+		otherBytes:   semaphore.NewWeighted(s.maxQueuedBytes),
+		bulkReads:    semaphore.NewWeighted(maxBulkReads),
+		uploads:      make(map[disk.ExtentID]*shardUpload),
+		waitingReads: make(map[objectReader][]*bulkRead),
 	}
 }
 

@@ -29,15 +29,3 @@ func (s *Server) serveRead(request diskRequest) ([]byte, error) {
 	}
 	return wire.AppendBool(reply, request.Store.IsRotating()), nil
 }
-
-func (r diskRequest) readBulkRanges(reads []message.RangeRead) []byte {
-	ctx := r.Context()
-	if err := r.state.bulkReads.Acquire(ctx, 1); err != nil {
-		for index := range reads {
-			reads[index].Err = err
-		}
-		return nil
-	}
-	defer r.state.bulkReads.Release(1)
-	return r.ReadRanges(ctx, reads, disk.Bulk)
-}

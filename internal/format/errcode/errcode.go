@@ -43,6 +43,8 @@ const (
 	SlotMoved      Code = 46
 	LayoutOutdated Code = 47
 	DropPending    Code = 48
+	// VersioningOutdated refuses a write that was made for an earlier versioning state of its bucket.
+	VersioningOutdated Code = 49
 
 	// Answers of a key's lock holder.
 	RecordNotFound      Code = 70
@@ -78,6 +80,7 @@ var descriptions = map[Code]string{
 	SlotMoved:           "set does not serve the key's slot",
 	LayoutOutdated:      "server has not received the newest layout",
 	DropPending:         "disk has not yet dropped the slots that left its set",
+	VersioningOutdated:  "versioning state of the bucket has changed",
 	RecordNotFound:      "record not found",
 	PreconditionFailed:  "precondition failed",
 	Overloaded:          "too many requests are queued",

@@ -10,13 +10,17 @@ const (
 	KindObject Kind = 'o'
 	KindUpload Kind = 'U'
 	KindPart   Kind = 'P'
+	// The rows of an object need format.Version5.
+	KindVersion       Kind = 'V'
+	KindDataReference Kind = 'D'
 
 	KindBucket    Kind = 'B'
 	KindScope     Kind = 'S'
 	KindCORS      Kind = 'C'
 	KindLifecycle Kind = 'L'
 	KindQuota     Kind = 'Q'
-	// KindDeletedBucket needs format.Version5.
+	// KindAccess and KindDeletedBucket need format.Version5.
+	KindAccess        Kind = 'A'
 	KindDeletedBucket Kind = 'Z'
 
 	KindLayout     Kind = 'T'
@@ -31,9 +35,11 @@ type Fields int
 const (
 	NoFields Fields = iota + 1
 	BucketField
-	ObjectFields // bucket and key
-	UploadFields // bucket, key and upload ID
-	PartFields   // bucket, key, upload ID and part number
+	ObjectFields        // bucket and key
+	UploadFields        // bucket, key and upload ID
+	PartFields          // bucket, key, upload ID and part number
+	VersionFields       // bucket, key and version ID
+	DataReferenceFields // bucket, key, data ID and version ID
 )
 
 // ReserveUse selects the writes that may use the reserve of a full disk: each step by which a full cluster
@@ -60,6 +66,8 @@ type Properties struct {
 	Reserve  ReserveUse
 	// HoldsData means that the record can own extents, and counts toward the usage of its bucket.
 	HoldsData bool
+	// IsRow means that the record has no lock, and is stored marked by a commit of its object's record.
+	IsRow bool
 	// IsDiscardedWithBucket means that DeleteBucket discards the record, and so must not be older than it.
 	IsDiscardedWithBucket bool
 }
@@ -70,12 +78,16 @@ var kindTable = [256]Properties{
 	KindUpload: {Description: "upload", Fields: UploadFields, HasSlot: true, Reserve: ReserveForReplacements, IsDiscardedWithBucket: true},
 	KindPart:   {Description: "part", Fields: PartFields, HasSlot: true, HoldsData: true, IsDiscardedWithBucket: true},
 
+	KindVersion:       {Description: "version", Fields: VersionFields, HasSlot: true, HoldsData: true, IsRow: true},
+	KindDataReference: {Description: "data reference of version", Fields: DataReferenceFields, HasSlot: true, IsRow: true},
+
 	KindBucket:    {Description: "bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForReplacements},
 	KindScope:     {Description: "scope of bucket", Fields: BucketField, Reserve: ReserveForAllWrites},
 	KindCORS:      {Description: "CORS rules of bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForAllWrites, IsDiscardedWithBucket: true},
 	KindLifecycle: {Description: "lifecycle rules of bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForAllWrites, IsDiscardedWithBucket: true},
 	KindQuota:     {Description: "quota of bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForAllWrites},
 
+	KindAccess:        {Description: "policy of bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForAllWrites, IsDiscardedWithBucket: true},
 	KindDeletedBucket: {Description: "last deletion of bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForAllWrites},
 
 	KindLayout:     {Description: "cluster layout", Fields: NoFields, Reserve: ReserveForAllWrites},

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strings"
+
+	"skerry/internal/format/revisioned"
 )
 
 const (
@@ -28,6 +30,7 @@ type Name struct {
 	Kind Kind
 	UploadRef
 	PartNumber int
+	VersionID  revisioned.Revision
 }
 
 // Parse parses a record name or the owner bytes of an extent. It reports
@@ -51,6 +54,9 @@ func Parse(recordName string) (Name, bool) {
 	default:
 		escapedKey, suffix, _ := strings.Cut(rest, KeyTerminator)
 		name.Key = strings.ReplaceAll(escapedKey, EscapedNUL, "\x00")
+		if kind.GetProperties().IsRow {
+			return name, name.parseRowSuffix(suffix)
+		}
 		if fields == PartFields && len(suffix) >= partNumberBytes {
 			numberOffset := len(suffix) - partNumberBytes
 			suffix, name.PartNumber = suffix[:numberOffset], int(binary.BigEndian.Uint16([]byte(suffix[numberOffset:])))
@@ -74,17 +80,21 @@ func (n Name) String() string {
 		return fmt.Sprintf("%s %q of %q", properties.Description, n.UploadID, path)
 	case PartFields:
 		return fmt.Sprintf("%s %d of upload %q of %q", properties.Description, n.PartNumber, n.UploadID, path)
+	case VersionFields, DataReferenceFields:
+		return fmt.Sprintf("%s %s of %q", properties.Description, FormatVersionID(n.VersionID), path)
 	default:
 		return fmt.Sprintf("record of unlisted kind %q", byte(n.Kind))
 	}
 }
 
-// ListPrefixes returns, in order, the name prefixes of the part, upload and
+// ListPrefixes returns, in order, the name prefixes of the part, upload, version and
 // object records of bucket whose keys start with keyPrefix.
 func ListPrefixes(bucket, keyPrefix string) []string {
 	return []string{
+		FormatEscapedPrefix(KindDataReference, bucket, keyPrefix),
 		FormatEscapedPrefix(KindPart, bucket, keyPrefix),
 		FormatEscapedPrefix(KindUpload, bucket, keyPrefix),
+		FormatEscapedPrefix(KindVersion, bucket, keyPrefix),
 		FormatObject(bucket, keyPrefix),
 	}
 }
@@ -95,7 +105,7 @@ func FormatBucketRecord(kind Kind, bucket string) string { return kind.FormatPre
 // FormatObject returns the name of an object's record.
 func FormatObject(bucket, key string) string { return string(KindObject) + bucket + "\x00" + key }
 
-// FormatEscapedPrefix returns the name prefix of the upload or part records whose keys start with key.
+// FormatEscapedPrefix returns the name prefix of the upload, part or row records whose keys start with key.
 func FormatEscapedPrefix(kind Kind, bucket, key string) string {
 	return kind.FormatPrefix() + bucket + "\x00" + strings.ReplaceAll(key, "\x00", EscapedNUL)
 }

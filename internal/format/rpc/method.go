@@ -37,6 +37,13 @@ const (
 	ExportRecord   Method = 26
 	ScanBatch      Method = 27
 	CompareRanges  Method = 28
+	ImportRow      Method = 35
+)
+
+// Several WriteRecord requests to one disk, and several Forward requests to one holder.
+const (
+	WriteRecordBundle Method = 29
+	ForwardBundle     Method = 44
 )
 
 // ScanRecords, ScanBatch, GrantLock for a read lock, and ValidateRecord, which a disk refuses instead of seeking.

@@ -115,11 +115,30 @@ func (w *ClientWrite) isFresh() bool { return w == nil || w.getRemainingFreshnes
 // limitWriteTime sets when request expires, and what it may replace. The holder
 // enforces both, because this server can stall right after this check.
 func (r *route) limitWriteTime(ctx context.Context, request *forward.Request) error {
-	if r.write != nil {
-		return r.write.limitRequest(ctx, r, request)
+	if r.write == nil {
+		request.ExpiresAt = r.client.clock.Now() + ticketLifetime
+		return r.limitToAuthorization(ctx, sendtime.FindRequest(ctx), request)
 	}
-	request.ExpiresAt = r.client.clock.Now() + ticketLifetime
-	return nil
+	if err := r.write.limitRequest(ctx, r, request); err != nil {
+		return err
+	}
+	return r.limitToAuthorization(ctx, r.write.request, request)
+}
+
+// limitToAuthorization makes request expire before a revocation that this server has missed must take effect.
+func (r *route) limitToAuthorization(ctx context.Context, sender *sendtime.Request, request *forward.Request) error {
+	if sender == nil || sender.Authorizer == nil {
+		return nil
+	}
+	// As its own holder, a server that was frozen with its clock could commit before it has heard from any peer.
+	if r.set.Servers[r.holder] == r.set.Transport.Self() {
+		if err := r.set.ConfirmClock(ctx, sender.GetLastReadTime()); err != nil {
+			return err
+		}
+	}
+	validUntil, err := sender.RenewAuthorization(ctx)
+	request.ExpiresAt = min(request.ExpiresAt, validUntil)
+	return err
 }
 
 func (w *ClientWrite) limitRequest(ctx context.Context, writeRoute *route, request *forward.Request) error {
@@ -197,6 +216,10 @@ func (w *ClientWrite) readPredecessor(ctx context.Context, route route) (*protoc
 	if err != nil {
 		return nil, err
 	}
+	// The read may have waited for the connections whose handshakes assume a freeze.
+	if w.request.HasUnknownAge() {
+		return nil, record.ErrTooLate
+	}
 	return &protocol.Predecessor{Revision: reply.Value.Revision, Token: reply.Token}, w.checkModTime(modTime)
 }
 
@@ -217,9 +240,11 @@ func (w *ClientWrite) includeChangeTime(ctx context.Context, current record.Valu
 
 func (w *ClientWrite) checkModTime(modTime time.Time) error {
 	// modTime is by another server's time of the set.
-	sendTime := w.client.sets.Get(w.Key.Set).EarliestNow().Add(-w.request.EstimateAge(w.getSetTime()))
+	now := w.client.sets.Get(w.Key.Set).EarliestNow()
+	sendTime := now.Add(-w.request.EstimateAge(w.getSetTime()))
 	if w.SentAfter.After(sendTime) {
-		sendTime = w.SentAfter
+		// SentAfter may be by other clocks, but no request is sent after its arrival.
+		sendTime = now.Add(-max(now.Sub(w.SentAfter), w.request.GetHeaderAge()))
 	}
 	if !protocol.MayReplaceLate(sendTime, modTime) {
 		return record.ErrTooLate

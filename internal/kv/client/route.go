@@ -156,13 +156,22 @@ func (r *route) send(ctx context.Context, request *forward.Request) forward.Repl
 	if r.isUnreachable && !r.joinOutage(ctx) {
 		return forward.Reply{Err: errSetUnreachable, Outcome: protocol.NotApplied}
 	}
+	r.addressRequest(request)
+	reply := forward.Send(ctx, r.set, r.holder, request)
+	r.observeReply(reply)
+	return reply
+}
+
+func (r *route) addressRequest(request *forward.Request) {
 	request.Key = r.key
 	request.IsForced = r.failureCount > immediateRetryCount
 	request.RelayTargets = 0
 	if !request.IsForced {
 		request.RelayTargets = r.set.AllPositions() &^ r.responsive &^ r.excluded
 	}
-	reply := forward.Send(ctx, r.set, r.holder, request)
+}
+
+func (r *route) observeReply(reply forward.Reply) {
 	isAbandoned := errors.Is(reply.Err, context.Canceled) || errors.Is(reply.Err, context.DeadlineExceeded)
 	if !isAbandoned && !isRetryable(reply.Err) {
 		r.recordAnswer()
@@ -172,7 +181,6 @@ func (r *route) send(ctx context.Context, request *forward.Request) forward.Repl
 		epoch.Store(reply.AbsenceToken)
 	}
 	if reply.FirstListedToken > reply.AbsenceToken {
-		r.client.firstListedTokens.Set(request.Key, reply.FirstListedToken, 1)
+		r.client.firstListedTokens.Set(r.key, reply.FirstListedToken, 1)
 	}
-	return reply
 }

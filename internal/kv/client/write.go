@@ -55,6 +55,9 @@ func (c *Client) sendWrite(ctx context.Context, key record.Key, write record.Wri
 		switch {
 		case reply.Outcome != protocol.NotApplied:
 			if reply.Err == nil {
+				reply.Err = storeResult(&write, &reply)
+			}
+			if reply.Err == nil && !reply.Value.HasVersions() {
 				c.announceOverwrite(ctx, route.key)
 			}
 			return reply.Value.ModTime, reply.Err

@@ -4,6 +4,7 @@ package holder
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/recordname"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/lock"
@@ -39,6 +41,7 @@ type Holder struct {
 	sets     *quorum.Sets
 	codec    *erasure.Codec
 	clock    *stall.Monitor
+	rows     RowIndex
 
 	partitionLocks growing.Array[partitionLock] // by set
 	keys           *lru.Cache[record.Key, *keyState]
@@ -48,17 +51,18 @@ type Holder struct {
 	workers        worker.Pool
 	isDraining     atomic.Bool
 	counters       counters
-	latency        struct{ grant, export, unlocked, validate, body, shards, healShards quorum.LatencyEstimator }
+	latency        struct{ grant, export, unlocked, validate, body, shards, rowShards, healShards quorum.LatencyEstimator }
 }
 
 // New registers the holder's methods on t. cacheBytes bounds its cached locks and data.
-func New(t *transport.Transport, locks *lock.Manager, replicas *replica.Registry, cacheBytes int64) *Holder {
+func New(t *transport.Transport, locks *lock.Manager, replicas *replica.Registry, rows RowIndex, cacheBytes int64) *Holder {
 	sets := replicas.Sets()
 	keyCacheBytes, bodies := divideCache(cacheBytes)
 	h := &Holder{
 		locks:    locks,
 		replicas: replicas,
 		sets:     sets,
+		rows:     rows,
 		codec:    erasure.NewCodec(sets.Get(0).DiskCount),
 		clock:    t.Clock().Stalls(),
 		keys:     lru.New[record.Key](keyCacheBytes, (*keyState).evict),
@@ -66,13 +70,18 @@ func New(t *transport.Transport, locks *lock.Manager, replicas *replica.Registry
 		loads:    combine.NewGroup[loadKey, loadResult](1, maxSharedLoadDelay),
 		ended:    endedWrites{oldestPending: map[uint64]uint64{}},
 	}
-	t.Handle(rpc.Forward, h.handleForward)
+	t.Handle(rpc.Forward, func(caller *transport.Request) { h.routeForward(caller, (*keyState).submit) })
+	t.Handle(rpc.ForwardBundle, h.handleForwardBundle)
 	t.Handle(rpc.RevokeLock, h.handleRevoke)
 	return h
 }
 
-func (h *Holder) handleForward(caller *transport.Request) {
+// routeForward passes the request of caller to submit, unless it is refused, relayed or needs no lock.
+func (h *Holder) routeForward(caller *transport.Request, submit func(*keyState, *operation)) {
 	request, err := forward.DecodeRequest(caller.Payload.Bytes, h.sets)
+	if err == nil && recordname.IsRow(request.Key.Name) {
+		err = fmt.Errorf("key=%q is a row, which has no lock: %w", request.Key.Name, errcode.Malformed)
+	}
 	if err != nil {
 		caller.Fail(err)
 		return
@@ -100,11 +109,14 @@ func (h *Holder) handleForward(caller *transport.Request) {
 			return
 		}
 	}
-	k, found := h.keys.Get(op.Key)
-	if !found {
-		k = h.keys.GetOrSet(op.Key, newKeyState(h, set, op.Key), keyOverheadBytes)
+	submit(h.getKeyState(set, op.Key), op)
+}
+
+func (h *Holder) getKeyState(set *quorum.Set, key record.Key) *keyState {
+	if k, found := h.keys.Get(key); found {
+		return k
 	}
-	k.submit(op)
+	return h.keys.GetOrSet(key, newKeyState(h, set, key), keyOverheadBytes)
 }
 
 // handleRevoke needs no timer for a reservation, because disks repeat a revocation.

@@ -51,7 +51,7 @@ func (k *keyState) loadAndAnswer(held *heldLock, state *record.State, op *operat
 		op.fail(err)
 		return
 	}
-	k.answerOperation(held, result.state, op)
+	k.answerOperations(held, result.state, []*operation{op})
 }
 
 // loadCommittedData is loadData for a committed revision, and caches the result.
@@ -76,30 +76,43 @@ func (k *keyState) loadCommittedData(ctx context.Context, held *heldLock, state 
 func (k *keyState) publishData(held *heldLock, loaded *record.State) bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	isCurrent := held.current.Revision == loaded.Revision
+	isCurrent := held.current != nil && held.current.Revision == loaded.Revision
 	if isCurrent {
 		held.current = loaded
 	}
 	return isCurrent
 }
 
+// loadLatest adds its Data to held.latest, which is committed or recovery's choice.
+func (k *keyState) loadLatest(held *heldLock, batch []*operation) error {
+	loaded, err := k.loadForRewrite(held, batch)
+	if err == nil {
+		held.latest = loaded
+		k.publishData(held, loaded)
+	}
+	return err
+}
+
 // loadForRewrite returns held.latest with its Data. A move sends that with its request, because it reads many objects with one seek.
 func (k *keyState) loadForRewrite(held *heldLock, batch []*operation) (*record.State, error) {
+	if cached := k.findCachedData(); cached != nil && cached.Revision == held.latest.Revision {
+		return cached, nil
+	}
 	for _, op := range batch {
-		if op.Known.Revision == held.latest.Revision && len(op.Known.Data) == held.latest.DataSize {
+		if op.Known.Revision == held.latest.Revision && len(op.Known.Data) == held.latest.GetStoredSize() {
 			loaded := *held.latest
-			loaded.Data = op.Known.Data
+			loaded.SetStoredData(op.Known.Data)
 			return &loaded, nil
 		}
 	}
-	return k.loadData(fair.WithOwner(context.Background(), batch[0].caller.Owner), held, held.latest)
+	return k.loadData(fair.WithOwner(context.Background(), batch[0].getOwner()), held, held.latest)
 }
 
 // loadData returns state, the revision that held found, with its Data.
 func (k *keyState) loadData(ctx context.Context, held *heldLock, state *record.State) (*record.State, error) {
 	if data := k.holder.bodies.findData(k.key, &state.Value); data != nil {
 		loaded := *state
-		loaded.Data = data
+		loaded.SetStoredData(data)
 		return &loaded, nil
 	}
 	loaded, err := k.holder.fetchRevision(ctx, record.Key{Set: held.dataSet, Name: k.key.Name}, state.Revision, k.planLoad(held))

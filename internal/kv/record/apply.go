@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/protocol"
 )
 
@@ -21,6 +22,8 @@ type Change struct {
 	Now time.Time
 	// ScopeMinToken is a new token if the write ResetsScope.
 	ScopeMinToken uint64
+	// DrawStamp returns a Version.Stamp above all that the key has had.
+	DrawStamp func() revisioned.Revision
 }
 
 // History is what a key's lock has shown about the state to which a Change applies.
@@ -33,22 +36,25 @@ type History struct {
 	IsUndecided bool
 	// HasAppliedWrite means that the state is a result of Apply, and has no revision yet.
 	HasAppliedWrite bool
+	// Base is nil, or the committed head whose entries the state may lack. Rows has all other versions.
+	Base *State
+	Rows RowReader
 }
 
 // Apply returns the state of a key after change, or the error of a condition that previous does not meet. It modifies no argument
 // and reads no clock. The result has neither a revision nor a request list, which belong to the commit.
-func Apply(previous *State, history History, change Change) (State, error) {
+func Apply(previous *State, history History, change Change) (State, Result, error) {
+	if change.isVersioned(previous, history) {
+		return applyToVersions(previous, history, change)
+	}
 	if err := change.checkConditions(previous, history); err != nil {
-		return State{}, err
+		return State{}, Result{}, err
 	}
-	next := State{Exists: !change.Delete, ScopeMinToken: previous.ScopeMinToken}
-	if !change.Delete {
-		next.Value = Value{ETag: change.ETag, Meta: change.Meta, HasExtents: change.HasExtents, Data: change.Data, DataSize: len(change.Data)}
+	result, err := change.checkUnversionedTarget(previous)
+	if err != nil {
+		return State{}, Result{}, err
 	}
-	next.ModTime = previous.ModTime
-	if !change.KeepModTime || !previous.Exists {
-		next.ModTime = ChooseModTime(previous.ModTime, change.Now)
-	}
+	next := State{Value: change.newValue(previous), Exists: !change.MayDeleteRecord(), ScopeMinToken: previous.ScopeMinToken}
 	next.StartTime = change.chooseStartTime(previous, history)
 	if change.isOverwrite() {
 		next.Overwritten = previous.Overwritten.Extend(previous.Revision)
@@ -56,7 +62,19 @@ func Apply(previous *State, history History, change Change) (State, error) {
 	if change.ResetsScope {
 		next.ScopeMinToken = change.ScopeMinToken
 	}
-	return next, nil
+	return next, result, nil
+}
+
+// newValue returns what c stores in place of previous.
+func (c *Change) newValue(previous *State) (value Value) {
+	if !c.Delete {
+		value = Value{ETag: c.ETag, Meta: c.Meta, HasExtents: c.HasExtents, Data: c.Data, DataSize: len(c.Data)}
+	}
+	value.ModTime = previous.ModTime
+	if !c.KeepModTime || !previous.Exists {
+		value.ModTime = ChooseModTime(previous.ModTime, c.Now)
+	}
+	return value
 }
 
 func (c *Change) checkConditions(previous *State, history History) error {
@@ -72,7 +90,7 @@ func (c *Change) checkConditions(previous *State, history History) error {
 
 // isOverwrite reports whether a change of the previous revision's metadata would affect neither the decision nor the result of c.
 func (c *Change) isOverwrite() bool {
-	return c.Condition.IfRevision.IsZero() && c.Predecessor == nil && !c.KeepModTime
+	return c.Condition.IfRevision.IsZero() && c.Predecessor == nil && !c.KeepModTime && len(c.Removals) == 0
 }
 
 // chooseStartTime returns the Value.StartTime after c has replaced previous.

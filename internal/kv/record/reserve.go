@@ -8,8 +8,8 @@ import (
 func (w *Write) MayUseReserve(key Key) bool {
 	use := recordname.GetKind(key.Name).GetProperties().Reserve
 	isPermitted := use == recordname.ReserveForAllWrites || use == recordname.ReserveForReplacements && w.Condition.IfMatch != ""
-	if w.Delete || !isPermitted {
-		return w.Delete
+	if isDeletion := w.Delete || len(w.Removals) > 0; isDeletion || !isPermitted {
+		return isDeletion
 	}
 	_, isValid := recordname.Parse(key.Name)
 	return isValid

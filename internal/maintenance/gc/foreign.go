@@ -81,7 +81,7 @@ func (b *batch) relocateReferenced(ctx context.Context, referenced []*candidate)
 	var names []string
 	for _, due := range referenced {
 		if b.IsForeign(due.objectName) {
-			names = append(names, b.ListReferrers(due.Parent)...)
+			names = append(names, b.ListReferrers(due.ExtentInfo)...)
 		}
 	}
 	admitCopy := func(ctx context.Context, size int64) {

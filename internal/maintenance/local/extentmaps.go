@@ -92,23 +92,28 @@ func (d *Disk) prefetchData(ctx context.Context, revisions [][]*extentMapRevisio
 	var values []*record.Value
 	for _, recordRevisions := range revisions {
 		for _, revision := range recordRevisions {
-			if codec.NeedsData(revision.value) {
+			if needsData(&revision.value) {
 				refs = append(refs, revision.ShardRef)
 				values = append(values, &revision.value)
 			}
 		}
 	}
 	for index, body := range d.Replicas.FetchBodies(ctx, d.Set.Index, refs) {
-		if value := values[index]; len(body) >= value.DataSize {
-			value.Data = body[:value.DataSize]
+		if value := values[index]; len(body) >= value.GetStoredSize() {
+			value.SetStoredData(body)
 		}
 	}
+}
+
+// needsData reports whether an extent map of value or of one of its entries is in the stored data.
+func needsData(value *record.Value) bool {
+	return slices.ContainsFunc(value.ListVersions(), codec.NeedsData)
 }
 
 // listExtents also adds its Data to revision.
 func (d *Disk) listExtents(ctx context.Context, revision *extentMapRevision) (extents []extent.Extent, err error) {
 	value := revision.value
-	if codec.NeedsData(value) && value.Data == nil {
+	if needsData(&value) && !value.HasData() {
 		// This read also uses the local shard, and reports why it fails.
 		value, err = d.Records.ReadRevision(ctx, d.MakeKey(revision.Key), revision.Record)
 	}
@@ -116,7 +121,10 @@ func (d *Disk) listExtents(ctx context.Context, revision *extentMapRevision) (ex
 		return nil, err
 	}
 	revision.value = value
-	extents, err = codec.ListExtents(revision.Key, value)
+	for _, version := range value.ListVersions() {
+		own, ownErr := codec.ListExtents(revision.Key, version)
+		extents, err = append(extents, own...), errors.Join(err, ownErr)
+	}
 	// During a move, the former parent's records keep the extents that are still there healed.
 	initialSet := d.References.LocateInitialSet(revision.Key)
 	return slices.DeleteFunc(extents, func(e extent.Extent) bool { return e.ResolveSet(initialSet) != d.Set.Index }), err

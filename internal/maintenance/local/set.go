@@ -68,7 +68,7 @@ func (d *Disk) FindServingDisks() (serving diskset.Mask) {
 
 // RunSetStateStep reports the state of the set's disks to the pacer.
 func (d *Disk) RunSetStateStep(context.Context) (time.Duration, error) {
-	d.Pacer.ObserveSet(d.Set.Index, pace.SetState{LostDiskCount: d.FindLostDisks().Count(), IsRotating: d.IsSetRotating()})
+	d.Pacer.ObserveSet(d.Set.Index, pace.SetState{LostDiskCount: d.FindLostDisks().Count(), IsRotating: d.IsSetRotating(), Disk: d.Store})
 	return pace.SetStateInterval, nil
 }
 

@@ -28,8 +28,8 @@ const (
 	ByteBatchUnit = 256 << 10
 	// A batch costs a seek on each source, so on hard disks it transfers for at least as long.
 	rotatingRecordBatchSize = 512
-	rotatingBulkBatchSize   = 1024
-	// MaxBatchBytes holds four groups of three shards of 8 MiB parts. The scheduler splits it between clients' reads.
+	rotatingBulkBatchSize   = 2048
+	// MaxBatchBytes holds twelve shards of 8 MiB parts. The scheduler splits it between clients' reads.
 	MaxBatchBytes = 36 * ByteBatchUnit
 	// On flash a batch saves no seek, and its burst of decoding delays requests.
 	flashBatchBytes = 1 << 20

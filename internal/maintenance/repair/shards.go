@@ -10,6 +10,7 @@ import (
 	"skerry/internal/extent"
 	extentrepair "skerry/internal/extent/repair"
 	"skerry/internal/maintenance/pace"
+	"skerry/internal/storage/container"
 )
 
 const (
@@ -122,8 +123,9 @@ func splitIntoBatches(shards iter.Seq[*missingShard], getMaxBytes func() int64) 
 
 // findBatchEnd omits the last of at least two shards, and if possible its whole group of parts. A group
 // is adjacent on every source, so a boundary within it would cost each of them one more seek.
+// It omits less than half a group: a short batch costs every source a seek too.
 func findBatchEnd(shards []*missingShard) int {
-	for end := len(shards) - 1; end > 0; end-- {
+	for end := len(shards) - 1; end > max(0, len(shards)-1-container.GroupLength/2); end-- {
 		next := shards[end].extent
 		startsUpload := extent.GetDataID(next.ID) != extent.GetDataID(shards[end-1].extent.ID)
 		if startsUpload || next.StartsGroup {

@@ -94,6 +94,10 @@ func (c *Catalog) CreateBucket(ctx context.Context, name string, tags ...codec.P
 		if !errors.Is(err, s3error.ErrNoSuchBucket) {
 			return err
 		}
+		if bucket.AccessCopy != "" {
+			// Servers may still have cached the policy of the deleted bucket.
+			return cmp.Or(c.removeDeletedBucket(ctx, name, bucket), recordio.ErrConflict)
+		}
 		if bucket.Epoch == 0 {
 			if err := c.readLastEpoch(ctx, name, &bucket); err != nil {
 				return err
@@ -192,7 +196,7 @@ func (c *Catalog) closeScopes(ctx context.Context, name string, bucket codec.Buc
 }
 
 func (c *Catalog) checkBucketEmpty(ctx context.Context, name string, isStrict bool) error {
-	entries, _, err := c.records.Scan(ctx, record.ScanRequest{Prefix: recordname.FormatObject(name, ""), Limit: 1, Strict: isStrict})
+	entries, err := c.findFirstObject(ctx, name, isStrict)
 	// ErrScopeClosed means that the scan met a live revision whose recovery was refused.
 	if len(entries) > 0 || errors.Is(err, record.ErrScopeClosed) {
 		return s3error.ErrBucketNotEmpty

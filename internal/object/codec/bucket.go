@@ -4,8 +4,11 @@ import (
 	"math"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"skerry/internal/base/wire"
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 )
 
@@ -37,12 +40,24 @@ func (i BucketIdentity) GetRecreationTime() time.Time {
 // The epochs of a name only increase.
 type BucketRecord struct {
 	BucketIdentity
-	State         BucketState
-	Epoch         uint64 // incremented by every change of state
-	EncodedTags   []byte // Data of the main record
-	Revision      string
-	ModTime       time.Time
-	unknownFields []byte
+	State      BucketState
+	Epoch      uint64 // incremented by every change of state
+	Versioning protocol.VersioningMode
+	// IsVersioningPending means, in the main record, that some scope may lack Versioning.
+	IsVersioningPending bool
+	EncodedTags         []byte // Data of the main record
+	AccessCopy          string // see bucket.Catalog.ReadAccess
+	Revision            string
+	ModTime             time.Time
+	unknownFields       []byte
+}
+
+// versioningPendingFlag is above the flags that disks read.
+const versioningPendingFlag = 0x10
+
+// GetVersioning returns the state under which the bucket's objects are written.
+func (b *BucketRecord) GetVersioning() protocol.Versioning {
+	return protocol.Versioning{Mode: b.Versioning, Epoch: b.Epoch}
 }
 
 // EncodeMeta returns the record's Meta. It starts with the byte that makes a scope record open or closed.
@@ -51,25 +66,30 @@ func (b *BucketRecord) EncodeMeta() []byte {
 	if b.State == BucketActive {
 		meta[0] = record.ScopeOpen
 	}
+	if meta[0] |= record.EncodeScopeMode(b.Versioning); b.IsVersioningPending {
+		meta[0] |= versioningPendingFlag
+	}
 	meta = wire.AppendUvarint(meta, b.Epoch)
 	meta = wire.AppendUvarint(meta, b.Generation)
 	meta = appendTime(meta, b.Created)
+	meta = appendTextField(meta, bucketAccessCopyField, b.AccessCopy)
 	return append(meta, b.unknownFields...)
 }
 
 // DecodeBucket decodes a main or scope record.
 func DecodeBucket(value record.Value) (BucketRecord, error) {
 	d := wire.NewDecoder(value.Meta)
-	d.Byte()
+	flags := d.Byte()
 	checkFormatVersion(d)
 	b := BucketRecord{State: BucketState(d.Int(int(BucketDeleting))), Epoch: d.Uvarint(), EncodedTags: value.Data, Revision: value.ETag}
 	b.Generation, b.Created = d.Uvarint(), readTime(d)
 	b.ModTime = value.ModTime
-	b.unknownFields = readTaggedFields(d, nil)
+	b.Versioning, b.IsVersioningPending = record.DecodeScopeMode(flags), flags&versioningPendingFlag != 0
+	b.unknownFields = readTaggedFields(d, map[protowire.Number]*string{bucketAccessCopyField: &b.AccessCopy})
 	return b, checkDecoded(d, recordname.KindBucket)
 }
 
-// ConfigurationRecord holds one configuration document of a bucket, of recordname.KindCORS or recordname.KindLifecycle.
+// ConfigurationRecord holds one configuration document of a bucket, of one of bucket.DocumentKinds.
 // It outlives the deletion of its bucket, and applies only to the generation that it names.
 type ConfigurationRecord struct {
 	Generation uint64

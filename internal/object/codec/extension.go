@@ -12,7 +12,10 @@ import (
 const (
 	uploadIfMatchField     protowire.Number = 2
 	uploadIfNoneMatchField protowire.Number = 4
+	uploadVersionIDField   protowire.Number = 6
 	uploadReceiptField     protowire.Number = 5
+
+	bucketAccessCopyField protowire.Number = 15
 )
 
 // appendTextField omits an empty text.

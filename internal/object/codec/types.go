@@ -44,6 +44,11 @@ type Info struct {
 	ModTime   time.Time
 	Checksum  Checksum
 	PartCount int // 0 unless a multipart upload created the object
+	// VersionID is "null" for a null version, and empty for an object whose key has no versions.
+	VersionID      string
+	IsDeleteMarker bool
+	// SourceVersionID is set only in the result of a copy.
+	SourceVersionID string
 }
 
 // Summary is one object of a Listing.
@@ -72,6 +77,8 @@ type Part struct {
 	ETag     string
 	ModTime  time.Time
 	Checksum Checksum
+	// SourceVersionID is set only in the result of a copy.
+	SourceVersionID string
 }
 
 // NewPart describes the part whose record has info.

@@ -76,7 +76,7 @@ func (u *UploadRecord) EncodeMeta() []byte {
 		}
 		return append(meta, u.unknownFields...)
 	}
-	return append(u.appendResult(meta), u.unknownFields...)
+	return append(appendTextField(u.appendResult(meta), uploadVersionIDField, u.Object.VersionID), u.unknownFields...)
 }
 
 // appendResult appends the fields of Object that answer a completion.
@@ -123,7 +123,7 @@ func DecodeUpload(key record.Key, value record.Value) (u UploadRecord, err error
 		}
 	} else {
 		u.readResult(d)
-		u.unknownFields = readTaggedFields(d, nil)
+		u.unknownFields = readTaggedFields(d, map[protowire.Number]*string{uploadVersionIDField: &u.Object.VersionID})
 	}
 	return u, checkDecoded(d, recordname.KindUpload)
 }

@@ -232,12 +232,12 @@ func (c *Coordinator) RecoverCompletion(ctx context.Context, upload *codec.Uploa
 	if err := c.changeUploadState(ctx, upload, codec.UploadCompleting); err != nil {
 		return err
 	}
-	current, err := c.writer.RewriteObject(ctx, c.objects.LocateObject(upload.Bucket, upload.Key))
+	written, isWritten, err := c.writer.FindCompletedUpload(ctx, c.objects.LocateObject(upload.Bucket, upload.Key), upload.DataID)
 	switch {
-	case err != nil && !errors.Is(err, record.ErrNotFound):
+	case err != nil:
 		return err
-	case current.PartCount > 0 && current.UploadDataID == upload.DataID:
-		upload.Object = current.Info
+	case isWritten:
+		upload.Object = written
 		return c.changeUploadState(ctx, upload, codec.UploadCompleted)
 	case upload.Receipt.IsZero():
 		return c.changeUploadState(ctx, upload, codec.UploadOpen)
@@ -249,11 +249,12 @@ func (c *Coordinator) RecoverCompletion(ctx context.Context, upload *codec.Uploa
 // resolveReceipt decides whether the object was written and then replaced. If that is
 // unknown, the upload keeps its parts and its receipt, which prevents another completion.
 func (c *Coordinator) resolveReceipt(ctx context.Context, upload *codec.UploadRecord) error {
-	outcome, err := c.records.ResolveReceipt(ctx, c.objects.LocateObject(upload.Bucket, upload.Key), upload.Receipt)
+	outcome, result, err := c.records.ResolveReceipt(ctx, c.objects.LocateObject(upload.Bucket, upload.Key), upload.Receipt)
 	switch {
 	case err != nil:
 		return err
 	case outcome == protocol.Applied:
+		upload.Object.VersionID = result.Version.FormatID()
 		return c.changeUploadState(ctx, upload, codec.UploadCompleted)
 	case outcome == protocol.NotApplied:
 		upload.Receipt = record.Receipt{}

@@ -27,12 +27,16 @@ var (
 	ErrNoSuchBucket      = errors.New("bucket does not exist")
 	ErrNoSuchKey         = errors.New("key does not exist")
 	ErrNoSuchUpload      = errors.New("multipart upload does not exist")
+	ErrNoSuchVersion     = errors.New("version does not exist")
 	ErrNotModified       = errors.New("object is not modified")
 	ErrOperationAborted  = errors.New("a conflicting operation is in progress")
 
 	ErrCompletionUndecidable = errors.New("an interrupted completion of this upload may have applied before the key was changed; abort the upload and start a new one")
 	ErrPreconditionFailed    = errors.New("precondition failed")
 )
+
+// ErrDeleteMarker reports a request for the data or the tags of a delete marker. S3 answers MethodNotAllowed.
+var ErrDeleteMarker = errors.New("version is a delete marker")
 
 // ErrNoParts reports a CompleteUpload request with an empty part list. S3 answers MalformedXML.
 var ErrNoParts = errors.New("part list is empty")

@@ -11,12 +11,13 @@ import (
 
 	"skerry/internal/base/fair"
 	"skerry/internal/storage/hookfs"
+	"skerry/internal/storage/pagecache"
 	"skerry/internal/storage/scheduler"
 )
 
 const (
 	// A flush of a rotating disk and its log commit cost three or four seeks besides the data. While
-	// writes overlap, a flush therefore waits for further ones: as long as one arrives in each
+	// uploads overlap, a flush therefore waits for further ones: as long as one arrives in each
 	// batchingStep, and at most maxBatchingDelay from the arrival of the oldest.
 	batchingStep     = 25 * time.Millisecond
 	maxBatchingDelay = 150 * time.Millisecond
@@ -36,8 +37,6 @@ var ErrSyncFailed = errors.New("container sync failed")
 type Device interface {
 	// OpenContainer opens an existing container for writing.
 	OpenContainer(id ID) (vfs.File, error)
-	// CloseContainer closes a file after its sync.
-	CloseContainer(file vfs.File)
 	// IsRotating reports whether a flush costs seeks.
 	IsRotating() bool
 	// IsServingClients reports whether a long flush would delay small requests.
@@ -86,7 +85,7 @@ type Writer struct {
 	device Device
 	// flushing holds a value while a caller flushes on behalf of the others.
 	flushing chan struct{}
-	// wasShared is set if the latest flush served several requests. The holder of flushing owns it.
+	// wasShared is set if the latest flush served several shards. The holder of flushing owns it.
 	wasShared   bool
 	latestFlush atomic.Pointer[Flush]
 	queue       requestQueue
@@ -182,7 +181,7 @@ func (w *Writer) flushNextRequests() {
 	if batch == nil {
 		batch = w.queue.takeBatch(next, 0)
 	}
-	w.wasShared = len(batch) > 1
+	w.wasShared = hasSeveralShards(batch)
 	for _, finished := range batch {
 		finished.err = errors.Join(finished.err, err)
 		if finished.err == nil && finished.delay.OnDurable != nil {
@@ -195,10 +194,11 @@ func (w *Writer) flushNextRequests() {
 }
 
 func (w *Writer) waitForFurtherRequests(first *request) {
-	_, size := w.queue.inspect()
-	if size == first.size && !w.wasShared {
+	// The units of a lone upload do not wait for each other: it could receive nothing during their common flush.
+	if !w.wasShared && !w.queue.hasSeveralShards() {
 		return
 	}
+	_, size := w.queue.inspect()
 	for previousSize := 0; size > previousSize && size < fullBatchSize && time.Since(first.entry.ArrivalTime) < maxBatchingDelay; {
 		previousSize = size
 		time.Sleep(batchingStep)
@@ -245,7 +245,7 @@ func (f *openFiles) writeRequest(pending *request) error {
 
 func (f *openFiles) closeAll() {
 	for _, opened := range f.containers {
-		f.device.CloseContainer(opened.file)
+		_ = opened.file.Close() // the sync has reported every write error
 	}
 }
 
@@ -261,7 +261,26 @@ func (w *Writer) writeBatch(batch []*request) (syncErr error) {
 			syncErr = fmt.Errorf("%w: %w", ErrSyncFailed, err)
 		}
 	}
+	if w.device.IsRotating() {
+		files.evictRequests(batch)
+	}
 	return syncErr
+}
+
+// evictRequests leaves the page cache to the index. Evicting a whole file would start the writeback of the next batch, which
+// a log commit then waits for, and would drop the partial pages that the next unit of each shard continues.
+func (f *openFiles) evictRequests(synced []*request) {
+	for _, written := range synced {
+		for _, chunk := range written.chunks {
+			size := chunk.Offset + int64(len(chunk.Data))
+			if chunk.IsLast {
+				size = alignUp(size)
+			}
+			if file, err := f.openContainer(chunk.Reservation.Container); err == nil {
+				_ = pagecache.Evict(file, chunk.Reservation.Offset, size) // only advice
+			}
+		}
+	}
 }
 
 func (c Chunk) writeTo(file vfs.File) error {

@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"time"
+
 	"skerry/internal/base/fair"
 	"skerry/internal/storage/scheduler"
 	"skerry/internal/storage/volume"
@@ -45,6 +47,11 @@ func (s *Store) GetLoad() scheduler.Load { return s.device.Scheduler.GetLoad() }
 
 // ListUsage returns each parent's recent use of the disk. The unit of cost is a nanosecond of disk time.
 func (s *Store) ListUsage() []fair.Usage { return s.device.Scheduler.ListUsage() }
+
+// GetDiskTime returns the time for which the disk has served task since it was opened.
+func (s *Store) GetDiskTime(task fair.Owner) time.Duration {
+	return s.device.Scheduler.GetDiskTime(task)
+}
 
 // IsRotating reports whether the disk is a hard disk.
 func (s *Store) IsRotating() bool { return s.device.Scheduler.IsRotating() }

@@ -14,6 +14,11 @@ type Load struct {
 	CommitBytesPerSecond float64
 }
 
+// HasHealingBacklog reports whether healing uses most of the share of a hard disk that it gets under any load.
+func (l Load) HasHealingBacklog() bool {
+	return l.IsRotating && l.Utilization[Heal] > policies[Heal].share*2/3
+}
+
 type loadWindow struct {
 	startTime   time.Time
 	diskTimes   [ClassCount]time.Duration

@@ -1,13 +1,18 @@
 package scheduler
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A hard disk serves one class at a time. Client reads come first, because each waits for one particular
 // disk, whereas a write waits only for a quorum. Every other class has a share of the disk's time: it becomes
 // *due*, and overtakes Client reads, when it has waited so long that its mean call would use just that share.
 // Time that Client reads and due classes leave goes to transfers, and only then to further commits.
 //
-// All times here are multiples of measured ones, so they fit any drive. See journal/disk-time-shares.md.
+// A long read runs as a *turn*, which ends as late as the deadlines of the waiting reads and of the commit allow.
+//
+// All times here are multiples of measured ones, so they fit any drive. See journal/disk-time-shares.md and journal/disk-deadlines.md.
 
 // policy holds the parameters of one Class.
 type policy struct {
@@ -30,9 +35,14 @@ const (
 	// readDepth is the number of Client reads that a hard disk gets at once. It serves the nearest first, which
 	// shortens a backlog. A deeper queue is faster still, but lets one owner's reads overtake another's for too long.
 	readDepth = 4
-	// turnSeekCount is the time, in seeks, after which a long read yields. It then needs a seek to continue.
-	// Each waiting Client read shortens the turn by one seek, which the last of them must wait in addition.
-	turnSeekCount = 4
+	// readDeadlineSeekCount is the time, in seeks from the arrival of the oldest, by which the waiting Client reads should have ended.
+	readDeadlineSeekCount = 3
+	// commitDeadlineCount is the time, in commits from the end of the previous one, by which the next should have started.
+	commitDeadlineCount = 4
+	// A transfer for which the commit's deadline leaves less than minTurnHalfSeekCount follows that commit.
+	// It would spend most of its turn on the seek.
+	minTurnHalfSeekCount = 5
+	unlimitedSlack       = time.Duration(math.MaxInt64)
 )
 
 // dispatchLocked starts the waiting calls that may run at now.
@@ -79,9 +89,11 @@ func (s *Scheduler) selectClassLocked(now time.Time) Class {
 		return Commit
 	case hasTransfer && s.isDueLocked(transfer, now):
 		return transfer
+	case hasTransfer && transfer == Heal && s.lastClass == Heal && s.computeSlackLocked(now) > s.getSeekTimeLocked():
+		return Heal // The turn continues with the next batch, which is often adjacent.
 	case s.classes[Client].isWaiting():
 		return Client
-	case hasTransfer:
+	case hasTransfer && s.computeCommitSlackLocked(now) >= s.getSeekTimeLocked()*minTurnHalfSeekCount/2:
 		return transfer
 	default:
 		return Commit
@@ -122,19 +134,32 @@ func (s *Scheduler) computeDueTimeLocked(class Class) time.Time {
 	return startTime.Add(time.Duration(float64(callTime) * (1 - share) / share))
 }
 
-// mustYield reports whether the long read that has held should stop for a Client read or a commit.
-// Their mean disk times measure a seek.
-func (s *Scheduler) mustYield(held *slot) bool {
+func (s *Scheduler) getSeekTimeLocked() time.Duration { return s.classes[Client].meanDiskTime }
+
+// computeCommitSlackLocked returns the time until the deadline of the waiting commit.
+func (s *Scheduler) computeCommitSlackLocked(now time.Time) time.Duration {
+	commits := &s.classes[Commit]
+	if !commits.isWaiting() {
+		return unlimitedSlack
+	}
+	return max(0, commits.endTime.Add(commitDeadlineCount*commits.meanDiskTime).Sub(now))
+}
+
+// computeSlackLocked returns how long a transfer may go on, if the waiting reads and then the commit are to meet their deadlines.
+func (s *Scheduler) computeSlackLocked(now time.Time) time.Duration {
+	slack, reads := s.computeCommitSlackLocked(now), &s.classes[Client].queue
+	if reads.Len() == 0 {
+		return slack
+	}
+	readSlack := reads.Peek().ArrivalTime.Add(readDeadlineSeekCount * s.getSeekTimeLocked()).Sub(now)
+	return min(slack, readSlack) - time.Duration(reads.Len())*s.getSeekTimeLocked()
+}
+
+// mustYield reports whether the running long read should stop for a Client read or a commit.
+func (s *Scheduler) mustYield() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := time.Now()
-	seekCount := turnSeekCount - s.classes[Client].queue.Len()
-	isTurnOver := func(waiting Class) bool {
-		return now.Sub(held.startTime) >= time.Duration(seekCount)*s.classes[waiting].meanDiskTime
-	}
-	delaysRead := s.classes[Client].isWaiting() && isTurnOver(Client)
-	delaysCommit := s.isDueLocked(Commit, now) && isTurnOver(Commit)
-	return delaysRead || delaysCommit
+	return s.computeSlackLocked(time.Now()) <= 0
 }
 
 func getLater(a, b time.Time) time.Time {

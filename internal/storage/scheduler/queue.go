@@ -70,12 +70,13 @@ func (s *Scheduler) Stop(cause error) {
 	}
 }
 
-func (s *Scheduler) acquireSlot(ctx context.Context, class Class, mayRefuse bool) (slot, error) {
+// acquireSlot takes isResumed for the rest of a read that has yielded.
+func (s *Scheduler) acquireSlot(ctx context.Context, class Class, mayRefuse, isResumed bool) (slot, error) {
 	if err := ctx.Err(); err != nil {
 		return slot{}, err
 	}
 	acquired := slot{class: class, owner: fair.GetOwner(ctx), startTime: time.Now()}
-	waiting, err := s.startOrEnqueue(&acquired, mayRefuse)
+	waiting, err := s.startOrEnqueue(&acquired, mayRefuse, isResumed)
 	if waiting == nil {
 		return acquired, err
 	}
@@ -95,7 +96,7 @@ func (s *Scheduler) acquireSlot(ctx context.Context, class Class, mayRefuse bool
 }
 
 // startOrEnqueue returns neither a waiter nor an error if call may run at once.
-func (s *Scheduler) startOrEnqueue(call *slot, mayRefuse bool) (*waiter, error) {
+func (s *Scheduler) startOrEnqueue(call *slot, mayRefuse, isResumed bool) (*waiter, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := call.startTime
@@ -116,6 +117,10 @@ func (s *Scheduler) startOrEnqueue(call *slot, mayRefuse bool) (*waiter, error) 
 		return nil, ErrQueueFull
 	}
 	waiting := queue.Push(call.owner, int64(call.estimate), make(chan error, 1), now)
+	if isResumed {
+		// The owner's next read often begins where this one ends, and then needs no seek.
+		queue.MoveToFront(waiting)
+	}
 	s.dispatchLocked(now)
 	return waiting, nil
 }
@@ -144,6 +149,7 @@ func (s *Scheduler) removeWaiter(class Class, waiting *waiter) bool {
 
 func (s *Scheduler) startNextLocked(class Class, now time.Time) {
 	s.countRunningLocked(class, 1)
+	s.lastClass = class
 	s.classes[class].queue.Pop(now).Value <- nil
 }
 
@@ -162,6 +168,9 @@ func (s *Scheduler) releaseSlot(held *slot) {
 	s.countRunningLocked(held.class, -1)
 	s.classes[held.class].recordCall(held, diskTime, now)
 	s.load.recordCall(held.class, diskTime, now)
+	if held.owner < fair.TaskCount {
+		s.taskDiskTimes[held.owner].Add(int64(diskTime))
+	}
 	s.judgeCallLocked(held, diskTime, now)
 	s.dispatchLocked(now)
 }

@@ -15,7 +15,6 @@ import (
 	"skerry/internal/format/errcode"
 	"skerry/internal/storage/container"
 	"skerry/internal/storage/device"
-	"skerry/internal/storage/pagecache"
 	"skerry/internal/storage/scheduler"
 	"skerry/internal/storage/tablestore"
 	"skerry/internal/storage/volume"
@@ -180,7 +179,7 @@ func (s *Store) isServingClients() bool {
 // GetUploadSupply returns how many bytes of uploads should wait for the disk at most, and the time since its latest flush.
 func (s *Store) GetUploadSupply() (byteCount int64, idleTime time.Duration) {
 	latest := s.writer.GetLatestFlush()
-	if s.volume.IsRotating() && !latest.IsUnrestricted {
+	if s.volume.IsRotating() && !latest.IsUnrestricted || s.isServingClients() {
 		return servingUploadBytes, time.Since(latest.EndTime)
 	}
 	return 2 * container.MaxIdleFlushSize, time.Since(latest.EndTime) // One flush arrives during the other.
@@ -196,14 +195,6 @@ func (d containerDevice) OpenContainer(id container.ID) (vfs.File, error) {
 		return nil, fmt.Errorf("container name=%q was deleted: %w", formatContainerName(id), errcode.ShardNotFound)
 	}
 	return s.device.FS.OpenReadWrite(s.resolveContainerPath(id), vfs.WriteCategoryUnspecified)
-}
-
-// CloseContainer leaves the page cache to the index where a miss costs a seek.
-func (d containerDevice) CloseContainer(file vfs.File) {
-	if d.store.volume.IsRotating() {
-		_ = pagecache.Evict(file, 0, 0) // only advice
-	}
-	_ = file.Close() // the sync has reported every write error
 }
 
 func (d containerDevice) IsRotating() bool { return d.store.volume.IsRotating() }

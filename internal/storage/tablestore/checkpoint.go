@@ -193,7 +193,7 @@ func (s *Store) publishSummary(current summary) {
 	}
 	s.summary = current
 	s.checkpointLogSize = s.log.GetSize() - int64(s.log.GetEnd()-current.position)
-	s.maxLogSize = retainedBytes + s.computeActiveGarbageLimit(retainedBytes)
+	s.maxLogSize = retainedBytes + s.computeActiveGarbageLimit(retainedBytes, current.recordCount)
 	s.frozen = &overlay{}
 	s.history.recordFloor = max(s.history.recordFloor, current.recordFloor)
 	s.history.changeFloor = max(s.history.changeFloor, current.changeFloor)

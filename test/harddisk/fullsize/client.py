@@ -66,7 +66,8 @@ class Client:
             "voting_count": sum(disk.get("voting", False) for disk in disks),
             "corrupt_count": sum(disk.get("corrupt_count", 0) + disk.get("heal", {}).get("sweep", {}).get("damaged_shards", 0) for disk in disks),
             "positions": [disk.get("position") for disk in disks],
-            "index": {name: disks[0].get(name, 0) for name in ("index_bytes", "index_memory_bytes", "index_evicted_bytes", "record_count")},
+            "index": {name: disks[0].get(name, 0) for name in ("index_bytes", "index_memory_bytes", "record_count")},
+            "evicted_bytes": [disk.get("index_evicted_bytes", 0) for disk in disks],
             "replaced": {"voting": disks[REPLACED_SERVER].get("voting", False), **disks[REPLACED_SERVER].get("heal", {})},
         }
         self.events.add_event("status", **summary)

@@ -23,13 +23,12 @@ STOP_TIMEOUT_SECONDS = 120
 GROUP_INODE_BITS = 31
 
 
-def create_memory_cgroup(cleanup: contextlib.ExitStack, limit_bytes: int) -> Path:
+def create_memory_cgroup(cleanup: contextlib.ExitStack) -> Path:
     """With cgroup version 1, it is below that of this process. Version 2 forbids that, so it is below the root."""
     match = re.search(r"(?m)^\d+:memory:(.*)$", Path("/proc/self/cgroup").read_text())
     cgroup = Path(f"/sys/fs/cgroup/memory{match[1]}" if match else "/sys/fs/cgroup", f"skerry-full-size-{os.getpid()}")
     cgroup.mkdir()
     cleanup.callback(cgroup.rmdir)
-    (cgroup / ("memory.limit_in_bytes" if match else "memory.max")).write_text(str(limit_bytes))
     return cgroup
 
 
@@ -70,14 +69,22 @@ class Machine:
     def __init__(self, cleanup: contextlib.ExitStack, setup: Setup, events: EventLog, disks: dict[int, SeededDisk], memory_ratio: float) -> None:
         self.setup, self.events, self.disks = setup, events, disks
         self.disk_cleanup = cleanup.enter_context(contextlib.ExitStack())
-        server_bytes = round(FULL_MEMORY_BYTES * setup.scale * memory_ratio)
-        extra_bytes = round(UNSCALED_MEMORY_BYTES * max(0, 1 - setup.scale)) if server_bytes else 0
-        # A server sizes its caches by GOMEMLIMIT, and otherwise by its share of the cgroup's limit.
-        self.environment = os.environ | ({"GOMEMLIMIT": str(server_bytes)} if extra_bytes else {})
-        limit_bytes = (server_bytes + extra_bytes) * len(disks)
-        self.cgroup = create_memory_cgroup(cleanup, limit_bytes) if limit_bytes else None
+        self.cgroup = create_memory_cgroup(cleanup) if memory_ratio and disks else None
+        self.environment = dict(os.environ)
+        self.limit_memory(memory_ratio)
         self.server_cleanup = cleanup.enter_context(contextlib.ExitStack())
         self.processes: dict[int, Process] = {}
+
+    def limit_memory(self, memory_ratio: float) -> None:
+        """Requires that the servers are stopped."""
+        if not self.cgroup:
+            return
+        server_bytes = round(FULL_MEMORY_BYTES * self.setup.scale * memory_ratio)
+        extra_bytes = round(UNSCALED_MEMORY_BYTES * max(0, 1 - self.setup.scale))
+        # A server sizes its caches by GOMEMLIMIT, and otherwise by its share of the cgroup's limit.
+        self.environment = os.environ | ({"GOMEMLIMIT": str(server_bytes)} if extra_bytes else {})
+        limit_path = next(path for name in ("memory.limit_in_bytes", "memory.max") if (path := self.cgroup / name).exists())
+        limit_path.write_text(str((server_bytes + extra_bytes) * len(self.disks)))
 
     def select_local(self, indexes: list[int] | None) -> list[int]:
         return [index for index in self.disks if indexes is None or index in indexes]

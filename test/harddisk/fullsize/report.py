@@ -172,6 +172,7 @@ class Results:
                 count_cores("steal"),
                 compute_spread(compute_rate(window, "sent_bytes") / 1e6 for window in windows),
                 compute_spread(window["after"]["servers"][str(index)]["resident_bytes"] / 1e9 for index, window in servers),
+                compute_spread(size / 1e9 for size in statuses[-1]["evicted_bytes"]) if (statuses := self.select_events("status", name)) else "",
                 compute_spread(scrapes) if scrapes else "",
                 f"{late_count / max(1, count):.1%}",
             )
@@ -224,7 +225,10 @@ def print_report(directory: Path, seeder: Path) -> None:
     print_table(("Healing", "Last phase", "Votes after, s", "Objects/s", "Progress", "Its own estimate, h"), results.list_healing())
     print_table(("Mean disk, % of the time", *CLASSES, IDLE), results.list_disk_times())
     print_table(("Owners of the scheduled disk time", "Shares"), results.list_owners())
-    machine_header = "Median; 90%; last machine", "Busy cores", "Server's cores", "Stolen cores", "Sent, MB/s", "Resident, GB", "Scrape, s", "Late timers"
+    machine_header = (
+        "Median; 90%; last machine",
+        *("Busy cores", "Server's cores", "Stolen cores", "Sent, MB/s", "Resident, GB", "Index read again, GB", "Scrape, s", "Late timers"),
+    )
     print_table(machine_header, results.list_machine_times())
     print_table(("Slowest 1%: mean ms, and the disk's work meanwhile", "Latency", *CLASSES, IDLE), results.list_slowest_requests())
     for text in dict.fromkeys(event["text"] for event in events["error"]):

@@ -69,6 +69,23 @@ var lateWriteMutations = []mutation{
 		replacement: "return false", test: "kv:TestWriteThatMeetsAFreezeAtItsStartIsRefusedWhateverItsKeyHolds",
 	},
 	{
+		name: "assumed-freeze", directory: "kv/sendtime", function: "HasUnknownAge",
+		replacement: "return false", test: "kv:TestWriteFromBeforeAFreezeOfUnknownDurationIsRefused",
+	},
+	{
+		name: "creation-after-arrival", directory: "kv/client", function: "checkModTime",
+		original: "w.request.GetHeaderAge()", replacement: "-time.Hour", test: "kv:TestCreationTimeAfterItsArrivalDoesNotMakeARequestNewer",
+	},
+	{
+		name: "authorization-at-commit", directory: "kv/client", function: "limitToAuthorization",
+		replacement: "return nil", test: "api/s3api:TestUploadThatOutlastsItsKeyDoesNotApply",
+	},
+	{
+		name: "expiry-of-authorization", directory: "kv/client", function: "limitToAuthorization",
+		original: "min(request.ExpiresAt, validUntil)", replacement: "min(request.ExpiresAt, max(validUntil, request.ExpiresAt))",
+		test: "kv:TestHolderEnforcesTheExpiryOfAnAuthorization",
+	},
+	{
 		name: "stall-during-body", directory: "kv/sendtime", function: "HasLongStall",
 		replacement: "return false", test: "kv:TestBodyThatWaitedThroughALongStallDoesNotApply",
 	},

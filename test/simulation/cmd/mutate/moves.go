@@ -8,9 +8,13 @@ import (
 const firstMoveSeed = 1_000_000
 
 func listAllMutations() []mutation {
-	all := slices.Concat(mutations, lateWriteMutations, loadMutations)
+	all := slices.Concat(mutations, lateWriteMutations, credentialMutations, policyMutations, retentionMutations, directedVersionMutations, loadMutations)
 	for _, m := range moveMutations {
 		m.firstSeed += firstMoveSeed
+		all = append(all, m)
+	}
+	for _, m := range versionMutations {
+		m.firstSeed += firstVersionSeed
 		all = append(all, m)
 	}
 	return all
@@ -35,7 +39,7 @@ var moveMutations = []mutation{
 		original: "v.checkServing(request.Key)", replacement: "nil", violations: "linearizability", schedule: "outdatedSource",
 	},
 	{
-		name: "epoch-check-of-scans", directory: "kv/client", function: "ScanPage",
+		name: "epoch-check-of-scans", directory: "kv/client", function: "readInCurrentLayout",
 		original: "outdated < 0", replacement: "true", violations: "linearizability", schedule: "outdatedSource",
 	},
 	{
@@ -83,7 +87,7 @@ var moveMutations = []mutation{
 	},
 	{
 		name: "relocation-condition", directory: "object/reference", function: "swapBatch",
-		original:    "target.Condition.IfRevision = stored.Revision",
+		original:    "target.Condition = stored.RequireUnchanged()",
 		replacement: "current, _ := r.writer.records.Get(ctx, target.Key, false); target.Condition.IfRevision = current.Revision",
 		test:        "maintenance/rebalance:TestRelocationKeepsConcurrentChanges",
 	},

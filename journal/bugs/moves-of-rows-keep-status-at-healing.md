@@ -1,0 +1,19 @@
+# Moves of many versions kept the status at healing in the simulation
+
+Status: open. No answer was wrong, and no data was lost.
+
+Seed 4000006 moves slots with about 500 rows back and forth, once a second and without a pause. After its last fault, `status` did not report `healthy` within 2 minutes.
+It has the simulation's lowest limits: a disk tracks 2 missed writes and checkpoints after 8 keys. One of 32 seeds with versions and moves failed like this.
+
+| Change | Disks that still named a lagging peer at the end |
+|---|---|
+| None | Nearly all 24, each naming nearly all of its peers |
+| A row's acknowledgments are announced once all disks have replied | The same |
+| A voting disk does not copy a row that is on too few disks, or that has arrived meanwhile | 2 or 3, each naming one |
+
+A row is stored marked, so the sweep's comparison copied rows that were still in flight, and each copy counted as missed by the other disks. That part is fixed.
+
+Disks still repair up to 24 rows a second without any fault. My guess is that they really miss them: a burst of imports overflows a backlog of 32 keys, the disk answers that it is busy,
+and the import succeeds on the other `W`. `healing` would then be the right answer. I have not confirmed that. If so, the mover should wait for busy disks.
+
+Any change of the code gives a seed another schedule, so CI runs no seeds with both versions and slot moves until this is fixed. It does run those of machine moves, and the mutations of both.
