@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import gzip
+import itertools
 import shutil
 import signal
 import time
@@ -96,7 +97,13 @@ class Stages:
             self.client.send_s3_request("PUT", "", {"lifecycle": ""}, LIFECYCLE_RULE)
 
     def measure_pipeline(
-        self, name: str, seconds: int, is_monitored: bool = True, pauses_server: bool = False, begin_healing: Callable[[], None] | None = None
+        self,
+        name: str,
+        seconds: int,
+        is_monitored: bool = True,
+        pauses_server: bool = False,
+        begin_healing: Callable[[], None] | None = None,
+        load_factor: int = 1,
     ) -> None:
         """The machine of REPLACED_SERVER calls begin_healing at the start of the window."""
         warm_up_time = int(self.begin_stage(name)) + GENERATOR_START_SECONDS
@@ -104,7 +111,7 @@ class Stages:
         trace_path = setup.work_directory / f"{name}.requests"
         with contextlib.ExitStack() as monitoring:
             if self.client:
-                load = f"--rate {self.options.rate} --start-at {warm_up_time} --warm-up {WARM_UP_SECONDS}s --duration {seconds}s"
+                load = f"--rate {load_factor * self.options.rate} --start-at {warm_up_time} --warm-up {WARM_UP_SECONDS}s --duration {seconds}s"
                 generator = self.client.start_generator(name, f"{PIPELINE} --phase run {load} --audit-keys 100 --trace {trace_path}")
                 if is_monitored:
                     monitoring.enter_context(self.client.run_monitoring(start_time + FIRST_SCRAPE_SECONDS))
@@ -149,7 +156,11 @@ class Stages:
         self.begin_stage("starting the rebuild")
         self.machine.start_servers([REPLACED_SERVER])
         self.wait_for_rebuild()
-        self.measure_faults("fault-extents", self.options.repeats)
+        if not self.options.load_factors:
+            self.measure_faults("fault-extents", self.options.repeats)
+            return
+        for number, factor in itertools.product(range(1, self.options.repeats + 1), self.options.load_factors):
+            self.measure_pipeline(f"fault-extents-{factor}x-{number}", FAULT_SECONDS, pauses_server=True, load_factor=factor)
 
     def run_half_index(self) -> None:
         """The main job on servers with so little memory that half of the index fits. Their other caches shrink too."""
