@@ -2,11 +2,13 @@
 
 Status: current.
 
-**Found by** one run of CI. `TestTrimmedCursorContinuesInLogOrder` then failed in 5 of about 300 repetitions.
+**Found by** CI. `TestTrimmedCursorContinuesInLogOrder` failed in 5 of about 300 repetitions, and in nearly all with the race detector.
 
-**Wrong guesses.** The peers had not failed to compact: one had reclaimed 4 MB after the four rounds of overwrites. Nor did it help to overwrite the older records too.
+**Cause.** A peer still had the changes behind the stopped disk's cursor, so the disk correctly read them, with lookups. Compaction archives only the changes that are still live, and a cursor
+is lost only when archived changes are trimmed. The test overwrote all of its keys in every round, so whole segments died. Since [tiny records have an allowance](../bulk-load.md), the dead segments
+alone bring the garbage below its limit. Nothing was archived, and the cursor stayed valid, as it should.
 
-**Cause.** In each failed repetition, a peer still had the changes behind the stopped disk's cursor, so the disk correctly read them, with lookups. Compaction takes the segments with the highest share of garbage, and
-since [tiny records have an allowance](../bulk-load.md), it probably stays below its limit without the oldest one. That peer trimmed its changes only after about 31 rounds, in all five traced cases.
+**Wrong guesses.** The peers had not failed to compact, and it did not help to overwrite the older records too. We then blamed the oldest segment, and overwrote until the cursor was gone.
+That passed 235 of 235 repetitions without the race detector, by the luck of a partly live segment, and failed after 100 rounds with it.
 
-**Fix.** The test overwrites until every peer reports that the cursor is no longer retained. Its assertions are unchanged, and 235 of 235 repetitions passed, two of which needed more rounds.
+**Fix.** One write in 33 is of a key that is never overwritten, so every segment has live changes. The assertions are unchanged. With the race detector, 8 of 8 repetitions needed 4 or 5 rounds.

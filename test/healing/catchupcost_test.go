@@ -42,11 +42,13 @@ func formatRecordKey(prefix string, index int) record.Key {
 	return record.Key{Name: fmt.Sprintf("Key/%s/%06d", prefix, index)}
 }
 
+func (f *fixture) writeRecord(prefix string, index int) {
+	_, err := f.cluster.Nodes[0].Records.Write(f.Context(), formatRecordKey(prefix, index), record.Write{Data: []byte(prefix)})
+	assert.NoError(f, err)
+}
+
 func (f *fixture) writeRecords(prefix string, count int) {
-	worker.RunConcurrently(make([]struct{}, count), 256, func(index int, _ struct{}) {
-		_, err := f.cluster.Nodes[0].Records.Write(f.Context(), formatRecordKey(prefix, index), record.Write{Data: []byte(prefix)})
-		assert.NoError(f, err)
-	})
+	worker.RunConcurrently(make([]struct{}, count), 256, func(index int, _ struct{}) { f.writeRecord(prefix, index) })
 }
 
 func (f *fixture) requireStoredRecords(server int, prefix string, count int) {
@@ -211,7 +213,7 @@ func TestRebuildCopiesWhatTheLogOfOnePeerLacks(t *testing.T) {
 }
 
 func TestTrimmedCursorContinuesInLogOrder(t *testing.T) {
-	const missedCount = 1500
+	const missedCount, overwritesPerKeptRecord = 1500, 32
 	configure := func(options *server.NodeOptions) { options.Store.MinArchivedChanges = 1 }
 	runSimulation(t, testnode.Options{ServerCount: 4, Configure: configure}, func(f *fixture) {
 		f.writeRecords("equal", 100)
@@ -229,10 +231,16 @@ func TestTrimmedCursorContinuesInLogOrder(t *testing.T) {
 			}
 			return false
 		}
-		// The overwrites make the peers compact their logs.
+		// The overwrites make the peers compact their logs. Only live changes are archived and then trimmed,
+		// so every segment also gets records that are never overwritten.
 		for round := 0; round < 4 || isAnyRetained(); round++ {
-			require.Less(f, round, 100, "the peers must trim their changes")
-			f.writeRecords("missed", missedCount)
+			require.Less(f, round, 20, "the peers must trim their changes")
+			worker.RunConcurrently(make([]struct{}, missedCount), 256, func(index int, _ struct{}) {
+				f.writeRecord("missed", index)
+				if index%overwritesPerKeptRecord == 0 {
+					f.writeRecord(fmt.Sprint("kept", round), index)
+				}
+			})
 			time.Sleep(30 * time.Second)
 		}
 		for peer := range damagedServer {
