@@ -57,6 +57,7 @@ const (
 	PredecessorReplaced Code = 77
 	// RevisionOverwritten replaces PreconditionFailed for record.ErrOverwritten.
 	RevisionOverwritten Code = 78
+	VersionProtected    Code = 79
 )
 
 var descriptions = map[Code]string{
@@ -90,6 +91,7 @@ var descriptions = map[Code]string{
 	TicketExpired:       "write was not applied because its ticket is no longer valid",
 	PredecessorReplaced: "write was not applied because its key was written since",
 	RevisionOverwritten: "write was not applied because its revision was overwritten",
+	VersionProtected:    "version is protected by object lock",
 }
 
 func (c Code) Error() string {

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/recordname"
@@ -32,6 +35,38 @@ func storeResult(write *record.Write, reply *forward.Reply) error {
 		*write.Result = result
 	}
 	return nil
+}
+
+// sendRemovals repeats write without the removals that object lock refuses. A write that has applied thus has
+// none of those, which record.RemovalUnreported could not tell. It sets the Result with record.ErrNotFound too.
+func (c *Client) sendRemovals(ctx context.Context, key record.Key, write record.Write, clientWrite *ClientWrite) (modTime time.Time, err error) {
+	removals, result := write.Removals, cmp.Or(write.Result, &record.Result{})
+	*result = record.Result{Outcomes: make([]record.RemovalOutcome, len(removals))}
+	for {
+		var indexes []int
+		write.Removals, write.Result = nil, &record.Result{}
+		for index, removal := range removals {
+			if result.Outcomes[index] != record.RemovalRefused {
+				write.Removals, indexes = append(write.Removals, removal), append(indexes, index)
+			}
+		}
+		if len(indexes) == 0 {
+			return modTime, record.ErrNotFound
+		}
+		modTime, err = c.sendWrite(ctx, key, write, clientWrite)
+		outcomes, isRefused := write.Result.Outcomes, errors.Is(err, record.ErrProtected)
+		if isRefused && (len(outcomes) != len(indexes) || !slices.Contains(outcomes, record.RemovalRefused)) {
+			return modTime, fmt.Errorf("%w: a refusal of removalCount=%d has outcomes=%v", record.ErrUnavailable, len(indexes), outcomes)
+		}
+		for position, outcome := range outcomes {
+			if !isRefused || outcome == record.RemovalRefused {
+				result.Outcomes[indexes[position]] = outcome
+			}
+		}
+		if !isRefused {
+			return modTime, err
+		}
+	}
 }
 
 // Flush stores the entries of the head of key as rows. A head without any version then becomes a tombstone.

@@ -22,6 +22,12 @@ func appendVersionFields(b []byte, w *record.Write) []byte {
 	for _, removal := range w.Removals {
 		b = wire.AppendBool(message.AppendRevision(message.AppendRevision(b, removal.ID), removal.IfStamp), removal.KeepsCurrent)
 	}
+	if b = wire.AppendBool(w.Versioning.Lock.Append(b), w.BypassesGovernance); !w.Versioning.Lock.IsEnabled {
+		return b
+	}
+	if b = wire.AppendBool(w.Protection.Append(b), w.ProtectionChange != nil); w.ProtectionChange != nil {
+		b = wire.AppendBool(message.AppendRevision(b, w.ProtectionChange.VersionID), w.ProtectionChange.SetsRetention)
+	}
 	return b
 }
 
@@ -30,6 +36,12 @@ func readVersionFields(d *wire.Decoder, w *record.Write) {
 	w.Condition.IfVersion = record.VersionRef{ID: message.ReadRevision(d), Stamp: message.ReadRevision(d)}
 	for count := d.Int(record.MaxRemovalCount); count > 0; count-- {
 		w.Removals = append(w.Removals, record.Removal{ID: message.ReadRevision(d), IfStamp: message.ReadRevision(d), KeepsCurrent: d.Bool()})
+	}
+	if w.Versioning.Lock, w.BypassesGovernance = protocol.ReadObjectLock(d), d.Bool(); !w.Versioning.Lock.IsEnabled {
+		return
+	}
+	if w.Protection = protocol.ReadProtection(d); d.Bool() {
+		w.ProtectionChange = &record.ProtectionChange{VersionID: message.ReadRevision(d), SetsRetention: d.Bool()}
 	}
 }
 

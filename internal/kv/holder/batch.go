@@ -169,7 +169,7 @@ func (k *keyState) applyWrites(held *heldLock, batch []*operation) (next *record
 }
 
 func (k *keyState) newChange(held *heldLock, op *operation) record.Change {
-	change := record.Change{Write: op.Write, Predecessor: op.Predecessor, MinAge: op.MinAge, Now: k.set.Now(), DrawStamp: held.drawStamp}
+	change := record.Change{Write: op.Write, Predecessor: op.Predecessor, MinAge: op.MinAge, Now: k.set.Now(), Clock: k.set, DrawStamp: held.drawStamp}
 	if op.Write.ResetsScope {
 		change.ScopeMinToken = k.set.View.AllocateToken(k.set.Transport.Self())
 	}

@@ -151,7 +151,7 @@ func (k *keyState) answerOperation(held *heldLock, state *record.State, op *oper
 		reply.Outcome = protocol.ResolveOutcome(op.Identity.RequestID, op.Ticket, state.Revision, state.Requests)
 		reply.Result = state.Head.FindResult(op.Identity.RequestID)
 	case op.Kind == forward.Write && op.conditionErr != nil:
-		reply.Err = op.conditionErr
+		reply.Err, reply.Result.Outcomes = op.conditionErr, op.result.Outcomes
 		isOverwritten := errors.Is(reply.Err, record.ErrPreconditionFailed) && state.Overwritten.Contains(op.Write.Condition.IfRevision)
 		// The write would have added a version, which no overwrite could have replaced.
 		if isOverwritten && op.Write.Versioning.Mode != protocol.VersioningEnabled {

@@ -21,6 +21,8 @@ const (
 type Versioning struct {
 	Mode  VersioningMode
 	Epoch uint64
+	// Lock changes only with Epoch. Disks compare epochs alone, so Append omits it.
+	Lock ObjectLock
 }
 
 // KeepsVersions reports whether a write under v needs a versioned head.

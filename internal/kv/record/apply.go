@@ -20,6 +20,8 @@ type Change struct {
 	MinAge *time.Duration
 	// Now is the time of the key's set.
 	Now time.Time
+	// Clock is read only for a retention.
+	Clock SetClock
 	// ScopeMinToken is a new token if the write ResetsScope.
 	ScopeMinToken uint64
 	// DrawStamp returns a Version.Stamp above all that the key has had.
@@ -42,8 +44,13 @@ type History struct {
 }
 
 // Apply returns the state of a key after change, or the error of a condition that previous does not meet. It modifies no argument
-// and reads no clock. The result has neither a revision nor a request list, which belong to the commit.
+// and reads no clock but that of change. The result has neither a revision nor a request list, which belong to the commit.
+//
+// If some removals are refused, none applies: the error is ErrProtected, and the Result says which they are.
 func Apply(previous *State, history History, change Change) (State, Result, error) {
+	if err := change.CheckObjectLock(); err != nil {
+		return State{}, Result{}, err
+	}
 	if change.isVersioned(previous, history) {
 		return applyToVersions(previous, history, change)
 	}

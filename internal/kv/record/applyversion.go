@@ -1,6 +1,7 @@
 package record
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -91,11 +92,14 @@ func applyToVersions(previous *State, history History, change Change) (_ State, 
 	case err != nil:
 	case len(change.Removals) > 0:
 		result.Outcomes, err = e.removeVersions()
+	case change.ProtectionChange != nil:
+		result.Version, err = e.changeProtection()
+		e.StartTime = change.chooseStartTime(previous, history)
 	case change.KeepModTime:
 		result.Version, err = e.changeVersion(target)
 		e.StartTime = change.chooseStartTime(previous, history)
 	default:
-		result.Version = e.addVersion(change.newValue(previous))
+		result.Version, err = e.addVersion(change.newValue(previous))
 		e.StartTime = change.chooseStartTime(previous, history)
 	}
 	result.Version.Stamp, result.Version.DataIDs = revisioned.Revision{}, ""
@@ -207,7 +211,11 @@ func (e *headEditor) setCurrent(value Value, isInRow bool) {
 	e.Head.IsCurrentInRow = isInRow
 }
 
-func (e *headEditor) addVersion(value Value) Version {
+func (e *headEditor) addVersion(value Value) (Version, error) {
+	protection, err := e.change.chooseProtection()
+	if err != nil {
+		return Version{}, err
+	}
 	isNull := e.change.Versioning.Mode == protocol.VersioningSuspended
 	if isDisplaced := !e.Version.ID.IsZero() && (!isNull || !e.Version.IsNull); isDisplaced {
 		e.replaceVersion(e.Version, newEntry(e.Value))
@@ -217,26 +225,32 @@ func (e *headEditor) addVersion(value Value) Version {
 		e.addRemoval(Version{ID: e.Head.NullID})
 	}
 	stamp := e.drawStamp()
-	value.Version = Version{ID: stamp, Stamp: stamp, IsNull: isNull, IsDeleteMarker: e.change.Delete}
+	value.Version = Version{ID: stamp, Stamp: stamp, IsNull: isNull, IsDeleteMarker: e.change.Delete, Protection: protection}
 	if isNull {
 		e.Head.NullID = stamp
 	} else {
 		value.Version.DataIDs = e.change.DataIDs
 	}
 	e.setCurrent(value, false)
-	return value.Version
+	return value.Version, nil
 }
 
-// changeVersion replaces the content of target, which keeps its ID and its ModTime.
+// changeVersion replaces the content of target, which keeps its ID, its ModTime and its protection.
 func (e *headEditor) changeVersion(target Value) (Version, error) {
 	if target.Version.ID.IsZero() || target.Version.IsDeleteMarker {
 		return Version{}, ErrNotFound
 	}
 	value := e.change.newValue(&State{Value: target, Exists: true})
-	value.Version = Version{ID: target.Version.ID, Stamp: e.drawStamp(), IsNull: target.Version.IsNull}
+	value.Version = Version{ID: target.Version.ID, IsNull: target.Version.IsNull, Protection: target.Version.Protection}
 	if !value.Version.IsNull {
 		value.Version.DataIDs = e.change.DataIDs
 	}
+	return e.storeChangedVersion(target, value), nil
+}
+
+// storeChangedVersion replaces target by value under a new stamp.
+func (e *headEditor) storeChangedVersion(target, value Value) Version {
+	value.Version.Stamp = e.drawStamp()
 	isCurrent := target.Version.ID == e.Version.ID
 	// The current version may have a row, which must not keep naming extents that are then collected.
 	needsRow := !isCurrent || target.HasExtents || value.HasExtents
@@ -246,7 +260,7 @@ func (e *headEditor) changeVersion(target Value) (Version, error) {
 	if isCurrent {
 		e.setCurrent(value, needsRow || e.Head.IsCurrentInRow)
 	}
-	return value.Version, nil
+	return value.Version
 }
 
 func (e *headEditor) removeVersions() (outcomes []RemovalOutcome, err error) {
@@ -267,6 +281,12 @@ func (e *headEditor) removeVersions() (outcomes []RemovalOutcome, err error) {
 		if version.ID.IsZero() || removed[version.ID] || hasChanged || removal.KeepsCurrent && version.ID == e.Version.ID {
 			continue
 		}
+		if err := e.change.checkRemoval(version); errors.Is(err, ErrProtected) {
+			outcomes[index] = RemovalRefused
+			continue
+		} else if err != nil {
+			return nil, err
+		}
 		e.addRemoval(version)
 		removed[version.ID] = true
 		if outcomes[index] = RemovedObject; version.IsDeleteMarker {
@@ -274,6 +294,8 @@ func (e *headEditor) removeVersions() (outcomes []RemovalOutcome, err error) {
 		}
 	}
 	switch {
+	case slices.Contains(outcomes, RemovalRefused):
+		return outcomes, ErrProtected
 	case len(removed) == 0:
 		return nil, ErrNotFound
 	case removed[e.Version.ID]:

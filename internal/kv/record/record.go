@@ -22,6 +22,7 @@ var (
 	ErrFull               error = errcode.SetFull
 	ErrUnavailable        error = errcode.SetUnavailable
 	ErrVersioningOutdated error = errcode.VersioningOutdated
+	ErrProtected          error = errcode.VersionProtected
 
 	// ErrTooLate reports a write that was not applied, because its client may have given up and written newer data.
 	ErrTooLate = fmt.Errorf("%w: the request was delayed, and its key may have been written since", ErrUnavailable)
@@ -110,6 +111,12 @@ type Write struct {
 	DataIDs string
 	// Removals, unless it is empty, is all that the write does.
 	Removals []Removal
+	// Protection is that of the new version, or the argument of ProtectionChange. Other writes with KeepModTime keep a version's protection.
+	Protection protocol.Protection
+	// ProtectionChange, if set, is all that the write does. It needs KeepModTime.
+	ProtectionChange *ProtectionChange
+	// BypassesGovernance lets Removals and ProtectionChange ignore a retention of that mode.
+	BypassesGovernance bool
 	// Result, if set, receives what a successful write did to the key's versions.
 	Result *Result
 	// Confirm, if set, runs after the key's token is taken, and again whenever the
@@ -129,8 +136,11 @@ func (w *Write) IsPlainOverwrite() bool {
 	return !dependsOnRevision && !dependsOnToken && !w.MayDeleteRecord() && !w.ResetsScope && !w.Versioning.KeepsVersions()
 }
 
-// DependsOnVersioning reports whether w replaces the current version, which its Versioning decides to keep or not.
-func (w *Write) DependsOnVersioning() bool { return !w.KeepModTime && len(w.Removals) == 0 }
+// DependsOnVersioning reports whether w replaces the current version, which its Versioning decides to keep
+// or not, or protects a version, which may give its key the first versioned head.
+func (w *Write) DependsOnVersioning() bool {
+	return !w.KeepModTime && len(w.Removals) == 0 || w.ProtectionChange != nil
+}
 
 // MayDeleteRecord reports whether the result of w can be a tombstone.
 func (w *Write) MayDeleteRecord() bool {

@@ -98,10 +98,13 @@ func (e *Entry) appendRows(rows []Row, objectName string) []Row {
 
 // MeasureEntries returns about how many bytes of the header and of the data the entries of s take that are newer than base.
 func (s *State) MeasureEntries(base *State) (headerBytes, dataBytes int) {
-	const fixedEntryBytes = 24
+	const fixedEntryBytes, protectionBytes = 24, 10
 	for index := range s.Head.GetEntries() {
 		if entry := &s.Head.Entries[index]; !entry.isIn(base) {
 			headerBytes += fixedEntryBytes + len(entry.ETag) + len(entry.Meta) + len(entry.Version.DataIDs) + len(entry.FormerDataIDs)
+			if entry.Version.Protection != (protocol.Protection{}) {
+				headerBytes += protectionBytes
+			}
 			dataBytes += entry.DataSize
 		}
 	}

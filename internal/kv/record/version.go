@@ -46,7 +46,8 @@ type Version struct {
 	Stamp                  revisioned.Revision
 	IsNull, IsDeleteMarker bool
 	// DataIDs concatenates the data IDs of the version's extents. It is empty for a null version, which the head names.
-	DataIDs string
+	DataIDs    string
+	Protection protocol.Protection
 }
 
 // FormatID returns the ID that clients see, or "" for an unversioned record.
@@ -102,11 +103,13 @@ const (
 	RemovedDeleteMarker
 	// RemovalUnreported means that the write has applied, but its reply was lost. The version is gone if it met the conditions.
 	RemovalUnreported
+	// RemovalRefused means that object lock protects the version.
+	RemovalRefused
 )
 
 // Result is what a write has done to the versions of its key.
 type Result struct {
-	// Version has the ID, IsNull and IsDeleteMarker of the version that was added or changed.
+	// Version has the ID, IsNull, IsDeleteMarker and Protection of the version that was added or changed.
 	Version Version
 	// Outcomes is parallel to Write.Removals.
 	Outcomes []RemovalOutcome

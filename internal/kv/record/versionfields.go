@@ -6,6 +6,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format/revisioned"
+	"skerry/internal/kv/protocol"
 )
 
 // These flags precede an encoded version.
@@ -15,6 +16,7 @@ const (
 	extentsFlag
 	removalFlag
 	headFlag
+	protectionFlag
 )
 
 // These flags precede an encoded head.
@@ -62,13 +64,20 @@ func readStamp(d *wire.Decoder, reference revisioned.Revision) revisioned.Revisi
 }
 
 func appendVersion(b []byte, v Version, flags byte, reference revisioned.Revision) []byte {
-	b = append(b, flags|selectFlag(v.IsNull, nullFlag)|selectFlag(v.IsDeleteMarker, deleteMarkerFlag))
+	hasProtection := v.Protection != protocol.Protection{}
+	b = append(b, flags|selectFlag(v.IsNull, nullFlag)|selectFlag(v.IsDeleteMarker, deleteMarkerFlag)|selectFlag(hasProtection, protectionFlag))
+	if hasProtection {
+		b = v.Protection.Append(b)
+	}
 	return wire.AppendString(appendStamp(appendStamp(b, v.Stamp, reference), v.ID, reference), v.DataIDs)
 }
 
 func readVersion(d *wire.Decoder, reference revisioned.Revision) (v Version, flags byte) {
 	flags = d.Byte()
 	v = Version{IsNull: flags&nullFlag != 0, IsDeleteMarker: flags&deleteMarkerFlag != 0}
+	if flags&protectionFlag != 0 {
+		v.Protection = protocol.ReadProtection(d)
+	}
 	v.Stamp, v.ID, v.DataIDs = readStamp(d, reference), readStamp(d, reference), d.Text()
 	return v, flags
 }

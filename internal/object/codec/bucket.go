@@ -43,7 +43,8 @@ type BucketRecord struct {
 	State      BucketState
 	Epoch      uint64 // incremented by every change of state
 	Versioning protocol.VersioningMode
-	// IsVersioningPending means, in the main record, that some scope may lack Versioning.
+	Lock       protocol.ObjectLock
+	// IsVersioningPending means, in the main record, that some scope may lack Versioning or Lock.
 	IsVersioningPending bool
 	EncodedTags         []byte // Data of the main record
 	AccessCopy          string // see bucket.Catalog.ReadAccess
@@ -57,7 +58,7 @@ const versioningPendingFlag = 0x10
 
 // GetVersioning returns the state under which the bucket's objects are written.
 func (b *BucketRecord) GetVersioning() protocol.Versioning {
-	return protocol.Versioning{Mode: b.Versioning, Epoch: b.Epoch}
+	return protocol.Versioning{Mode: b.Versioning, Epoch: b.Epoch, Lock: b.Lock}
 }
 
 // EncodeMeta returns the record's Meta. It starts with the byte that makes a scope record open or closed.
@@ -72,6 +73,9 @@ func (b *BucketRecord) EncodeMeta() []byte {
 	meta = wire.AppendUvarint(meta, b.Epoch)
 	meta = wire.AppendUvarint(meta, b.Generation)
 	meta = appendTime(meta, b.Created)
+	if b.Lock.IsEnabled {
+		meta = appendTextField(meta, bucketLockField, string(b.Lock.Append(nil)))
+	}
 	meta = appendTextField(meta, bucketAccessCopyField, b.AccessCopy)
 	return append(meta, b.unknownFields...)
 }
@@ -85,7 +89,14 @@ func DecodeBucket(value record.Value) (BucketRecord, error) {
 	b.Generation, b.Created = d.Uvarint(), readTime(d)
 	b.ModTime = value.ModTime
 	b.Versioning, b.IsVersioningPending = record.DecodeScopeMode(flags), flags&versioningPendingFlag != 0
-	b.unknownFields = readTaggedFields(d, map[protowire.Number]*string{bucketAccessCopyField: &b.AccessCopy})
+	var encodedLock string
+	b.unknownFields = readTaggedFields(d, map[protowire.Number]*string{bucketLockField: &encodedLock, bucketAccessCopyField: &b.AccessCopy})
+	if encodedLock != "" {
+		lockDecoder := wire.NewDecoder([]byte(encodedLock))
+		if b.Lock = protocol.ReadObjectLock(lockDecoder); lockDecoder.Err() != nil {
+			d.Fail()
+		}
+	}
 	return b, checkDecoded(d, recordname.KindBucket)
 }
 

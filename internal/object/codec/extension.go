@@ -15,6 +15,7 @@ const (
 	uploadVersionIDField   protowire.Number = 6
 	uploadReceiptField     protowire.Number = 5
 
+	bucketLockField       protowire.Number = 13
 	bucketAccessCopyField protowire.Number = 15
 )
 
