@@ -91,7 +91,7 @@ var versionMutations = []mutation{
 		original: "Result: op.result}", replacement: "Result: op.result}; if len(head.Results) > 0 { stored.Result = head.Results[0].Result }", violations: anyWrongHistory,
 	},
 	{
-		name: "rows-of-changed-versions", directory: "kv/record", function: "changeVersion",
+		name: "rows-of-changed-versions", directory: "kv/record", function: "storeChangedVersion",
 		original: "!isCurrent || target.HasExtents || value.HasExtents", replacement: "target.HasExtents || value.HasExtents", violations: anyWrongHistory,
 	},
 	{
