@@ -74,5 +74,5 @@ Three copies with a majority would pass only with three sets or more, and need t
 
 An independent tester paused one server while a public bucket was deleted and created again as a private one. For up to 2.2 s, that server then allowed anonymous reads and writes of the new bucket (4 of 4 runs).
 That was within the bound of a revocation, but the new bucket had never granted anything. Comparing the generations would need the bucket's generation in every read's reply.
-Instead, the record of a deleted bucket keeps its copy of the policy, which prevents a new bucket of that name, and is removed only 3 s after the document. DeleteBucket waits for that, and so does
-a CreateBucket that finds such a record. A policy whose first change failed before the main record had its copy is not covered.
+Instead, the record of a deleted bucket that may have had a policy prevents a new bucket of that name, and is removed only 3 s after the document. DeleteBucket waits for that, and so does
+a CreateBucket that finds such a record. At first the record's copy of the policy was that sign. A review found that a change can fail before its copies, so a flag is now set before the first document.

@@ -42,7 +42,13 @@ func (c *Catalog) UpdateAccess(ctx context.Context, bucket string, update func(c
 	if err := c.gate.Require(format.Version5, "a bucket policy or a change of the public access block"); err != nil {
 		return err
 	}
-	err := c.updateConfiguration(ctx, bucket, recordname.KindAccess, update)
+	err := c.updateConfiguration(ctx, bucket, recordname.KindAccess, func(current []byte) ([]byte, error) {
+		document, err := update(current)
+		if err != nil {
+			return nil, err
+		}
+		return document, c.markAccess(ctx, bucket)
+	})
 	announce()
 	if err != nil {
 		return err
@@ -55,6 +61,16 @@ func (c *Catalog) UpdateAccess(ctx context.Context, bucket string, update func(c
 		return ErrPartlyCopied
 	}
 	return nil
+}
+
+// markAccess precedes the write of an access document, whose copies may never be written.
+func (c *Catalog) markAccess(ctx context.Context, name string) error {
+	bucket, err := c.readActiveBucket(ctx, name)
+	if err != nil || bucket.MayHaveAccess {
+		return err
+	}
+	bucket.MayHaveAccess = true
+	return c.swapBucket(ctx, name, &bucket)
 }
 
 // copyAccess writes the main record even if its copy is equal, which fails the swap of any caller that has read an older document.

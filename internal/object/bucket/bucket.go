@@ -94,7 +94,7 @@ func (c *Catalog) CreateBucket(ctx context.Context, name string, tags ...codec.P
 		if !errors.Is(err, s3error.ErrNoSuchBucket) {
 			return err
 		}
-		if bucket.AccessCopy != "" {
+		if bucket.MayHaveAccess {
 			// Servers may still have cached the policy of the deleted bucket.
 			return cmp.Or(c.removeDeletedBucket(ctx, name, bucket), recordio.ErrConflict)
 		}

@@ -27,10 +27,14 @@ import (
 
 // storePolicy announces nothing. The number identifies the policy.
 func storePolicy(ctx context.Context, node *server.Node, number int) error {
+	return storeAndAnnouncePolicy(ctx, node, number, func() {})
+}
+
+func storeAndAnnouncePolicy(ctx context.Context, node *server.Node, number int, announce func()) error {
 	document := fmt.Appendf(nil, `{"Statement": {"Effect": "Deny", "Principal": {"AWS": %q}, "Action": "s3:ListBucket", "Resource": "arn:aws:s3:::%s"}}`,
 		policy.Principal{KeyID: strconv.Itoa(number)}.FormatARN(), testobject.Bucket)
 	encoded := (&policy.BucketAccess{Policy: policy.LoadBucketPolicy(document)}).Encode()
-	return node.Buckets.UpdateAccess(ctx, testobject.Bucket, func([]byte) ([]byte, error) { return encoded, nil }, func() {})
+	return node.Buckets.UpdateAccess(ctx, testobject.Bucket, func([]byte) ([]byte, error) { return encoded, nil }, announce)
 }
 
 // findPolicyNumber returns 0 for a bucket without a policy.
@@ -139,6 +143,18 @@ func TestRecreatedBucketNeverGetsACachedPolicyOfTheEarlierOne(t *testing.T) {
 			require.NoError(f, testobject.GetError(f.Reader.Buckets.GetBucket(f.Ctx, testobject.Bucket)))
 		})
 	}
+}
+
+func TestRecreatedBucketNeverGetsACachedPolicyThatWasNotCopied(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		recreateBeforeTheCopies := func() {
+			requirePolicyNumber(f, f.Reader, 1)
+			require.NoError(f, f.Writer.Buckets.DeleteBucket(f.Ctx, testobject.Bucket))
+			require.NoError(f, f.Writer.Buckets.CreateBucket(f.Ctx, testobject.Bucket))
+			requirePolicyNumber(f, f.Reader, 0)
+		}
+		require.NoError(f, storeAndAnnouncePolicy(f.Ctx, f.Writer, 1, recreateBeforeTheCopies))
+	})
 }
 
 func TestPolicyNeedsAFinalizedUpgrade(t *testing.T) {

@@ -48,13 +48,18 @@ type BucketRecord struct {
 	IsVersioningPending bool
 	EncodedTags         []byte // Data of the main record
 	AccessCopy          string // see bucket.Catalog.ReadAccess
-	Revision            string
-	ModTime             time.Time
-	unknownFields       []byte
+	// MayHaveAccess is set before the bucket's first access document is written, and so before any AccessCopy.
+	MayHaveAccess bool
+	Revision      string
+	ModTime       time.Time
+	unknownFields []byte
 }
 
-// versioningPendingFlag is above the flags that disks read.
-const versioningPendingFlag = 0x10
+// These flags are above those that disks read.
+const (
+	versioningPendingFlag = 0x10
+	mayHaveAccessFlag     = 0x20
+)
 
 // GetVersioning returns the state under which the bucket's objects are written.
 func (b *BucketRecord) GetVersioning() protocol.Versioning {
@@ -69,6 +74,9 @@ func (b *BucketRecord) EncodeMeta() []byte {
 	}
 	if meta[0] |= record.EncodeScopeMode(b.Versioning); b.IsVersioningPending {
 		meta[0] |= versioningPendingFlag
+	}
+	if b.MayHaveAccess {
+		meta[0] |= mayHaveAccessFlag
 	}
 	meta = wire.AppendUvarint(meta, b.Epoch)
 	meta = wire.AppendUvarint(meta, b.Generation)
@@ -87,7 +95,7 @@ func DecodeBucket(value record.Value) (BucketRecord, error) {
 	checkFormatVersion(d)
 	b := BucketRecord{State: BucketState(d.Int(int(BucketDeleting))), Epoch: d.Uvarint(), EncodedTags: value.Data, Revision: value.ETag}
 	b.Generation, b.Created = d.Uvarint(), readTime(d)
-	b.ModTime = value.ModTime
+	b.ModTime, b.MayHaveAccess = value.ModTime, flags&mayHaveAccessFlag != 0
 	b.Versioning, b.IsVersioningPending = record.DecodeScopeMode(flags), flags&versioningPendingFlag != 0
 	var encodedLock string
 	b.unknownFields = readTaggedFields(d, map[protowire.Number]*string{bucketLockField: &encodedLock, bucketAccessCopyField: &b.AccessCopy})

@@ -170,6 +170,10 @@ var mutations = []mutation{
 		original: `bucket.Revision == ""`, replacement: "false", test: "object/bucket:TestPausedCreationReusesNoEpoch",
 	},
 	{
+		name: "mark-before-a-policy", directory: "object/bucket", function: "markAccess",
+		replacement: "return nil", test: "object/bucketconfig:TestRecreatedBucketNeverGetsACachedPolicyThatWasNotCopied",
+	},
+	{
 		name: "epoch-of-a-removed-bucket", directory: "object/bucket", function: "removeDeletedBucket",
 		original: "last.Epoch < deleted.Epoch", replacement: "last.Epoch == 0", test: "object/bucket:TestDeletedBucketLeavesNothingToListAndKeepsItsEpoch",
 	},
