@@ -280,6 +280,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [An addition could not be canceled after its servers had stopped](addition-could-not-be-canceled.md)
 - [An assumed freeze backdated an upload](assumed-freeze-backdated-upload.md)
 - [An upload's creation time made a late completion newer](bugs/creation-time-made-completion-newer.md)
+- [Two late writes passed on times that proved nothing](bugs/late-writes-beside-unknown-times.md)
 - [An assumed freeze was taken for a wrong clock of the client](freeze-taken-for-clock-lead.md)
 - [An idle disk did not notice that its drive was gone](idle-removed-drive.md)
 - [An interrupted automatic format was never resumed](interrupted-format.md)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"skerry/internal/kv/forward"
@@ -242,9 +243,9 @@ func (w *ClientWrite) checkModTime(modTime time.Time) error {
 	// modTime is by another server's time of the set.
 	now := w.client.sets.Get(w.Key.Set).EarliestNow()
 	sendTime := now.Add(-w.request.EstimateAge(w.getSetTime()))
-	if w.SentAfter.After(sendTime) {
-		// SentAfter may be by other clocks, but no request is sent after its arrival.
-		sendTime = now.Add(-max(now.Sub(w.SentAfter), w.request.GetHeaderAge()))
+	// No request is sent after its arrival. A SentAfter that is well beyond that is by other clocks, and proves nothing.
+	if arrivalTime := now.Add(-w.request.GetHeaderAge()); w.SentAfter.After(sendTime) && protocol.MayReplaceLate(arrivalTime, w.SentAfter) {
+		sendTime = slices.MinFunc([]time.Time{w.SentAfter, arrivalTime}, time.Time.Compare)
 	}
 	if !protocol.MayReplaceLate(sendTime, modTime) {
 		return record.ErrTooLate

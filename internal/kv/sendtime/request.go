@@ -106,10 +106,16 @@ func (r *Request) HasLongStall() bool {
 	return r.arrival.GetMonitor().HasStallSince(r.body.getSummary().startedAt, minLongStall)
 }
 
-// HasUnknownAge reports whether this server has assumed a freeze since it read the last byte.
-// A body that continues after that keeps its estimated age, so that a restart of all peers fails no running upload.
+// HasUnknownAge reports whether this server has assumed a freeze since the client may have sent the last byte.
+// The lag of a signing time includes the whole freeze. With one, a body that continues afterwards keeps
+// its estimated age, so that a restart of all peers fails no running upload.
 func (r *Request) HasUnknownAge() bool {
-	return r.arrival.GetMonitor().HasAssumedFreezeSince(r.GetLastReadTime())
+	summary := r.body.getSummary()
+	since := summary.lastReadAt
+	if r.signature.Time.IsZero() || r.isRetry.Load() {
+		since = summary.startedAt
+	}
+	return r.arrival.GetMonitor().HasAssumedFreezeSince(since)
 }
 
 // EstimateAge returns how long before now, a wall time, the client may have sent the last byte.

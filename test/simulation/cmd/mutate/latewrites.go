@@ -74,7 +74,15 @@ var lateWriteMutations = []mutation{
 	},
 	{
 		name: "creation-after-arrival", directory: "kv/client", function: "checkModTime",
-		original: "w.request.GetHeaderAge()", replacement: "-time.Hour", test: "kv:TestCreationTimeAfterItsArrivalDoesNotMakeARequestNewer",
+		original: "w.request.GetHeaderAge()", replacement: "(-time.Hour)", test: "kv:TestCreationTimeAfterItsArrivalDoesNotMakeARequestNewer",
+	},
+	{
+		name: "creation-by-other-clocks", directory: "kv/client", function: "checkModTime",
+		original: "protocol.MayReplaceLate(arrivalTime, w.SentAfter)", replacement: "true", test: "kv:TestCreationTimeAfterItsArrivalDoesNotHideTheDelayOfAProxy",
+	},
+	{
+		name: "assumed-freeze-in-presigned-uploads", directory: "kv/sendtime", function: "HasUnknownAge",
+		original: "since = summary.startedAt", replacement: "_ = since", test: "kv:TestUploadWhoseEndIsReadAfterAFreezeOfUnknownDurationIsRefused",
 	},
 	{
 		name: "authorization-at-commit", directory: "kv/client", function: "limitToAuthorization",
