@@ -11,7 +11,7 @@ The figures of single steps come from six cores of a machine with a load average
 
 | Option | Result |
 |---|---|
-| One build for each mutation | About 85 CPU minutes of builds, and [69 GB of build cache](mutation-builds-filled-disk.md) |
+| One build for each mutation | About 85 CPU minutes of builds, and [69 GB of build cache](bugs/mutation-builds-filled-disk.md) |
 | The mutated body in a block behind `if` | Prototype. `:=` shadows parameters and named results there, which silently changes the mutation |
 | The mutated body in a function literal | Failed to compile one mutation: a parameter had the name of a type in the signature |
 | A mutated copy of the function, and a branch to it | Chosen. The 64 mutations that tests detect took 10 CPU minutes with their build, and the 44 that seeds detect took 30 |

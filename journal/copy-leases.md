@@ -4,7 +4,7 @@ Status: current. Commit 8726206 was released with the bug.
 
 **Problem.** A `switch` that outlasted a second one deleted the applications' new objects and printed "All objects are equal.". A `copy` that outlasted a second `copy` and the switch
 replaced new data and recreated deleted objects. A model's review found both by pausing a run. Each run read the migration's marker only at its start.
-[The previous fix](copy-outlasted-switch.md) had named the second case as a limit, and left it to a sentence in the manual. A paused `restore` and the last PUT of a `backup` had the same flaw.
+[The previous fix](bugs/copy-outlasted-switch.md) had named the second case as a limit, and left it to a sentence in the manual. A paused `restore` and the last PUT of a `backup` had the same flaw.
 
 | Option | Why not |
 |---|---|

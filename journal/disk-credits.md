@@ -133,7 +133,7 @@ A disk restricts its supply only while its own log is the bottleneck, so overwri
 | 4,000 PUTs/s of 64 KiB by a second key, in `test/load` | GET p99, ms | PUT p99, ms |
 |---|--:|--:|
 | For 0.5 s: [write limit](fair-queue.md); credits | Not recorded; 105 | 217 and 245; 200 |
-| For 5 s: [write limit](bug-sustained-writes.md); credits | 108 to 130; 103 | 202 to 222; 256 |
+| For 5 s: [write limit](bugs/bug-sustained-writes.md); credits | 108 to 130; 103 | 202 to 222; 256 |
 
 The gain is not the latency. Two light keys on another gateway than the heavy one now get their shares, where most of their PUTs were refused.
 The cost is that a lone key is limited too, and gets `SlowDown` if it keeps far more than 16 MiB in flight to a saturated set.

@@ -4,7 +4,7 @@ Status: current, except that `HasEarlyStall` is restored: it also [prevents late
 
 **Problem.** A revoked key must stop within 3 s, but the gateway checked it only before the request and after its body. A pause after the last check
 was covered by a guess: `HasEarlyStall` refused any write that met a stall of 3 s within 4 s of its header or its last byte. That guess was corrected
-[twice](resumed-gateway-uploads.md), and [again](revoked-key-after-last-read.md), and still missed a copy, which has no body (`revoked-key-commits-long-copy-after-pause`).
+[twice](bugs/resumed-gateway-uploads.md), and [again](bugs/revoked-key-after-last-read.md), and still missed a copy, which has no body (`revoked-key-commits-long-copy-after-pause`).
 It also covered no write of a bucket's or an upload's record. Roles and bucket policies would each have needed the same guess.
 
 | Option | Result |

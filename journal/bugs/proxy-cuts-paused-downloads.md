@@ -6,7 +6,7 @@ Status: current. Open.
 
 **Cause.** `on-marked-down shutdown-sessions` ends the requests that wait for a stalled server within 1.4 s. It also ends those whose response has begun.
 
-**Considered, not built.** HAProxy 2.6 cannot exempt a response from that action, and cannot change a timeout after the response header; see [peer health](peer-health.md). A request does not show whether
+**Considered, not built.** HAProxy 2.6 cannot exempt a response from that action, and cannot change a timeout after the response header; see [peer health](../peer-health.md). A request does not show whether
 its response will be large. Without the action, small requests would wait for the whole stall, which is the worse bug.
 
 **Tried, not kept.** A Lua action in `tcp-response content` replaced `shutdown-sessions`: it polled the server's state until the first byte of the response, and closed the connection of a server that was down.

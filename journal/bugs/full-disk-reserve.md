@@ -15,7 +15,7 @@ filesystem that another program had filled.
 - The garbage limit of a full disk, 2% of the log, exceeds the largest reserve from 200 GB on.
 - The repair queue counted a lack of space as a failed repair, and only a mount point had a ballast.
 
-**Fix.** [Disk format](../docs/disk-format.md#reserve) has the rules. The index has its own reserve. Its compactions use only unused space, and fail
+**Fix.** [Disk format](../../docs/disk-format.md#reserve) has the rules. The index has its own reserve. Its compactions use only unused space, and fail
 instead of waiting. Pebble's write stall is replaced by one that ends when compactions lack space, because it would stop the checkpoints that delete
 segments. Each class of write leaves a part of the reserve to the classes that free space. The disks on one flash device share one estimate of its space.
 

@@ -2,7 +2,7 @@
 
 Status: current.
 
-**Found by** a model's review of this journal, where it was an [accepted limit](extent-slow-clients.md#a-paused-gateway), and shown by the independent
+**Found by** a model's review of this journal, where it was an [accepted limit](../extent-slow-clients.md#a-paused-gateway), and shown by the independent
 model-run check `extents`.
 
 **Symptoms.** A gateway was paused for 75 s, 0.3 s into a GET, and the key was overwritten. The client received 1 or 2 of 64 MiB.

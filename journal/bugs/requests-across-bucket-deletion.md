@@ -1,6 +1,6 @@
 # Requests crossed the deletion of their bucket
 
-Status: current. It extends [Deleting a bucket](object-bucket-deletion.md).
+Status: current. It extends [Deleting a bucket](../object-bucket-deletion.md).
 
 **Found by** the independent model-run check `ordering`, in three forms.
 

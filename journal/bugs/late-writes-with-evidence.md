@@ -1,6 +1,6 @@
 # Late writes applied although the server had the evidence
 
-Status: current. It extends [Late writes by signing time](send-time.md).
+Status: current. It extends [Late writes by signing time](../send-time.md).
 
 **Found by** the independent model-run checks `extents`, `ordering` and `clients`.
 

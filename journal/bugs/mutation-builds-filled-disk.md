@@ -1,6 +1,6 @@
 # The builds of the mutations filled the disk in CI
 
-Status: superseded by [one build for all mutations](ci-schedule.md).
+Status: superseded by [one build for all mutations](../ci-schedule.md).
 
 **Found by** a CI run, which failed with `no space left on device` on a commit that had passed on the same machine.
 

@@ -1,8 +1,8 @@
 # Sustained writes of one access key failed another's GETs
 
-Status: superseded by [credits from the disks](disk-credits.md).
+Status: superseded by [credits from the disks](../disk-credits.md).
 
-**Found by** a model's [review of loosened tests](loosened-tests.md). Beside 4,000 PUTs/s of 64 KiB by a second key on hard disks, the pipeline's p99 over 5 s was 0.5 to 0.96 s,
+**Found by** a model's [review of loosened tests](../loosened-tests.md). Beside 4,000 PUTs/s of 64 KiB by a second key on hard disks, the pipeline's p99 over 5 s was 0.5 to 0.96 s,
 and 77 to 376 of about 1,800 GETs failed.
 
 **Cause.** Since [the fix for slow sets](bug-write-limit.md), a write was late only above twice the latency that a gateway measures at its lowest limit.

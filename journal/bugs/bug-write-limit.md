@@ -1,11 +1,11 @@
 # A second access key made the first key's writes fail
 
-Status: superseded by [credits from the disks](disk-credits.md).
+Status: superseded by [credits from the disks](../disk-credits.md).
 
 The independent model-run check `stress` wrote 1 byte every 3 s with a second key. Then 37-49% of the first key's PUTs failed under heavy load,
 and 79% with a peer round trip of 66 ms.
 
-The [write limit](fair-queue.md) treated any two owners within 10 s as competitors, and any latency over 60 ms as its own doing.
+The [write limit](../fair-queue.md) treated any two owners within 10 s as competitors, and any latency over 60 ms as its own doing.
 With another cause of the latency, it stayed at 256 KiB.
 
 - A write is now late only above twice the mean latency at the lowest limit, which the limit cannot improve.

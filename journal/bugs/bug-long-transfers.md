@@ -18,7 +18,7 @@ That is the state of a slow client, whose memory is already bounded without a re
 
 **Test.** `TestSecondAccessKeyGetsHalfOfAFullPool`. It now starts transfers that move bytes, instead of bare reservations.
 
-**Cost.** While keys compete for a pool, the excess transfers are slow, and such an upload may be stored in [small units](extent-slow-clients.md).
+**Cost.** While keys compete for a pool, the excess transfers are slow, and such an upload may be stored in [small units](../extent-slow-clients.md).
 
 **Open.** A server-side copy has no client whose bytes pass through the transfer, so nothing delays it yet. It keeps its reservation for up to 5 GiB.
 `TestSecondAccessKeyGetsHalfOfAPoolFullOfCopies` has the earlier form of the test, and is expected to fail.

@@ -7,7 +7,7 @@ Status: current.
 **Cause.** A move decodes each object. One that has lost more than `parity` shards of a stripe keeps its move open, until it is deleted or overwritten.
 The status names it.
 
-The [layout's manual](../docs/layout.md) promises this wait, and no data is lost by it. Four fixes were considered, and none was built:
+The [layout's manual](../../docs/layout.md) promises this wait, and no data is lost by it. Four fixes were considered, and none was built:
 
 | Option | Why not |
 |---|---|

@@ -1,6 +1,6 @@
 # A retried completion applied twice
 
-Status: current. It replaces the takeover rule of [Multipart uploads](object-multipart.md).
+Status: current. It replaces the takeover rule of [Multipart uploads](../object-multipart.md).
 
 **Found by** the independent model-run checks `extents` and `ordering`. A gateway was killed after it had written the object
 and before it had marked the upload. A PUT then replaced the object, and the client's retry of the completion undid that PUT.

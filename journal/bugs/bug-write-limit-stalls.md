@@ -1,6 +1,6 @@
 # Stalls of a slow set made a second key fail the first key's writes
 
-Status: superseded by [credits from the disks](disk-credits.md).
+Status: superseded by [credits from the disks](../disk-credits.md).
 
 **Found by** a model that repeated the scenario `steady-second-key-fails-writes` on a loaded machine. In four of seven runs, with and without the [report of write-bound disks](bug-sustained-writes.md), 46 to 165 of 2,000 PUTs got 503.
 

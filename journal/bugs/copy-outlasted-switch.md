@@ -1,6 +1,6 @@
 # A copy that outlasted the switch replaced the applications' new objects
 
-Status: current, and completed by [leases](copy-leases.md). No release had the script.
+Status: current, and completed by [leases](../copy-leases.md). No release had the script.
 
 **Found by** the independent model-run check `tokens` (`running-copy-overwrites-object-after-switch`). A repeated `copy` was still running when the switch succeeded.
 It then replaced an object that an application had written, restored a deleted one, and exited with 0.

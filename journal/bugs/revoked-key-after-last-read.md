@@ -1,6 +1,6 @@
 # A paused gateway committed an upload after its key's revocation
 
-Status: superseded by [the expiry of an authorization](expiry-of-authorizations.md).
+Status: superseded by [the expiry of an authorization](../expiry-of-authorizations.md).
 
 **Found by** the independent model-run check `swapwrites` (`revoked-key-commits-upload-after-pause`). Objects appeared 5 s after `key revoke` had returned.
 
