@@ -80,7 +80,7 @@ In `test/load`, with modelled hard disks in virtual time, 350 cold reads and 230
 | No fault, unversioned and versioned | GET p99 39 and 47 ms; PUT p99 37 and **76 ms**. [The lock round and the old body](versions.md#where-the-time-goes) of a cold key double it. The emulator's run with a fault was not made |
 | Expiry beside 500 versions/s of the key, at the set's duty cycle and at 0.5 | 4,200 and 17,000 removals/s; PUT p99 137 and 133 ms |
 | 1,000 versions/s of 1 KiB, without and with expiry, 16 servers | 987/s without a failure in both; 14,000 removals/s |
-| The same on 48 servers, with an exact usage query every 2 s | **583/s, and 40% failed.** The cause is not known |
+| The same on 48 servers, with an exact usage query every 2 s | **583/s, and 40% failed.** The cause is not known. Without the cold reads and the expiry, 36 s at 1,000 and at 3,000 versions/s later had no failure, nor had 8 s with a pause of the holder |
 
 ## Wrong guesses
 
