@@ -40,6 +40,8 @@ type Permission struct {
 	Coverage Coverage
 	// DestroysVersions marks a request after which data of a versioned bucket can be gone for good.
 	DestroysVersions bool
+	// OverridesObjectLock marks a request that changes a bucket's object lock, or ends the protection of a version early.
+	OverridesObjectLock bool
 }
 
 // GetPrincipal returns the name of c in policies.
@@ -132,6 +134,8 @@ func (k *Key) checkRole(needed *Permission) error {
 	case needed.DestroysVersions && k.Policy == nil && k.Role == ReadWrite:
 		// Versioning would otherwise not protect against a stolen key of a worker.
 		return newDenial("access key %s has role %v, which cannot destroy versions; use an admin key, or a policy that allows %s", k.ID, k.Role, needed.Action)
+	case needed.OverridesObjectLock && k.Policy == nil && k.Role == ReadWrite:
+		return newDenial("access key %s has role %v, which cannot configure or lift an object lock; use an admin key, or a policy that allows %s", k.ID, k.Role, needed.Action)
 	}
 	if needed.Bucket != "" && !k.Allows(role, needed.Bucket) {
 		return newDenial("access key %s has no %s access to bucket %q", k.ID, role, needed.Bucket)

@@ -33,6 +33,7 @@ const (
 	GetBucketVersioning              Action = "s3:GetBucketVersioning"
 	PutBucketVersioning              Action = "s3:PutBucketVersioning"
 	GetBucketObjectLockConfiguration Action = "s3:GetBucketObjectLockConfiguration"
+	PutBucketObjectLockConfiguration Action = "s3:PutBucketObjectLockConfiguration"
 	GetBucketTagging                 Action = "s3:GetBucketTagging"
 	PutBucketTagging                 Action = "s3:PutBucketTagging"
 	GetBucketACL                     Action = "s3:GetBucketAcl"
@@ -82,6 +83,12 @@ const (
 	GetObjectVersionACL        Action = "s3:GetObjectVersionAcl"
 	PutObjectVersionACL        Action = "s3:PutObjectVersionAcl"
 	DeleteObjectVersion        Action = "s3:DeleteObjectVersion"
+
+	GetObjectRetention        Action = "s3:GetObjectRetention"
+	PutObjectRetention        Action = "s3:PutObjectRetention"
+	GetObjectLegalHold        Action = "s3:GetObjectLegalHold"
+	PutObjectLegalHold        Action = "s3:PutObjectLegalHold"
+	BypassGovernanceRetention Action = "s3:BypassGovernanceRetention"
 )
 
 var (
@@ -90,7 +97,7 @@ var (
 	listingActions = []Action{ListBucket, ListBucketVersions, ListBucketMultipartUploads}
 	bucketActions  = slices.Concat(listingActions, sharingActions, []Action{
 		ListAllMyBuckets, CreateBucket, DeleteBucket, GetBucketLocation, GetBucketVersioning, PutBucketVersioning,
-		GetBucketObjectLockConfiguration, GetBucketTagging, PutBucketTagging, GetBucketACL, PutBucketACL,
+		GetBucketObjectLockConfiguration, PutBucketObjectLockConfiguration, GetBucketTagging, PutBucketTagging, GetBucketACL, PutBucketACL,
 		GetBucketCORS, PutBucketCORS, GetLifecycleConfiguration, PutLifecycleConfiguration,
 		GetBucketPolicy, GetBucketPolicyStatus, GetEncryptionConfiguration, GetReplicationConfiguration, GetBucketWebsite,
 		GetBucketOwnershipControls, GetBucketPublicAccessBlock, GetBucketNotification, GetBucketLogging,
@@ -100,7 +107,8 @@ var (
 		GetObjectVersion, GetObjectVersionAttributes, GetObjectVersionTagging, PutObjectVersionTagging,
 		DeleteObjectVersionTagging, GetObjectVersionACL, PutObjectVersionACL, DeleteObjectVersion,
 	}
-	objectActions = slices.Concat(versionActions, []Action{
+	protectionActions = []Action{GetObjectRetention, PutObjectRetention, GetObjectLegalHold, PutObjectLegalHold, BypassGovernanceRetention}
+	objectActions     = slices.Concat(versionActions, protectionActions, []Action{
 		GetObject, GetObjectAttributes, PutObject, DeleteObject, AbortMultipartUpload, ListMultipartUploadParts,
 		GetObjectTagging, PutObjectTagging, DeleteObjectTagging, GetObjectACL, PutObjectACL,
 	})

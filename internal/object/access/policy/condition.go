@@ -22,11 +22,15 @@ const (
 	compareBoolean
 	compareNetwork
 	compareAbsence
+	compareNumber
+	compareDate
 )
 
 type operator struct {
 	comparison comparison
 	isNegated  bool
+	// orders has the results of compareNumber or compareDate that match.
+	orders orderSet
 }
 
 var operators = map[string]operator{
@@ -38,14 +42,25 @@ var operators = map[string]operator{
 	"IpAddress": {comparison: compareNetwork}, "NotIpAddress": {comparison: compareNetwork, isNegated: true},
 	"Bool": {comparison: compareBoolean},
 	"Null": {comparison: compareAbsence},
+
+	"NumericEquals": {comparison: compareNumber, orders: equal}, "NumericNotEquals": {comparison: compareNumber, orders: equal, isNegated: true},
+	"NumericLessThan": {comparison: compareNumber, orders: less}, "NumericLessThanEquals": {comparison: compareNumber, orders: less | equal},
+	"NumericGreaterThan": {comparison: compareNumber, orders: greater}, "NumericGreaterThanEquals": {comparison: compareNumber, orders: greater | equal},
+	"DateEquals": {comparison: compareDate, orders: equal}, "DateNotEquals": {comparison: compareDate, orders: equal, isNegated: true},
+	"DateLessThan": {comparison: compareDate, orders: less}, "DateLessThanEquals": {comparison: compareDate, orders: less | equal},
+	"DateGreaterThan": {comparison: compareDate, orders: greater}, "DateGreaterThanEquals": {comparison: compareDate, orders: greater | equal},
 }
 
 // conditionKey is a value of a request that a condition can test.
 type conditionKey struct {
-	// comparison is compareText, compareBoolean or compareNetwork.
+	// comparison is neither compareWildcards nor compareAbsence.
 	comparison comparison
 	// getText returns "" for an absent key. It is nil for compareNetwork, whose only key is Context.SourceIP.
 	getText func(*Request) string
+	// getNumber replaces getText for compareNumber, and for compareDate with Unix milliseconds.
+	getNumber func(*Request) (number float64, isPresent bool)
+	// isOfObjectLock means that the value is in Context.ObjectLock.
+	isOfObjectLock bool
 	// isInContext means that the value is in Request.Context.
 	isInContext bool
 	// isListingParameter means that the key applies only to listingActions, for which "" is an ordinary value.
@@ -82,6 +97,10 @@ var (
 			}
 			return strconv.FormatBool(!r.Context.IsUploadStep)
 		}),
+		"s3:object-lock-mode":                     lockModeKey,
+		"s3:object-lock-legal-hold":               legalHoldKey,
+		"s3:object-lock-retain-until-date":        retainUntilKey,
+		"s3:object-lock-remaining-retention-days": remainingDaysKey,
 	}
 )
 
@@ -92,13 +111,14 @@ type condition struct {
 	holdsIfAbsent bool
 	values        []string
 	networks      []netip.Prefix
+	numbers       []float64
 }
 
 func (s *statement) matchesConditions(request *Request) bool {
 	for index := range s.conditions {
 		c := &s.conditions[index]
 		holds := !s.isDeny
-		if request.Context != nil || !c.key.isInContext {
+		if !c.key.isInContext || request.Context != nil && (!c.key.isOfObjectLock || !request.Context.InheritsObjectLock) {
 			holds = c.evaluate(request)
 		}
 		if !holds {
@@ -110,10 +130,14 @@ func (s *statement) matchesConditions(request *Request) bool {
 
 func (c *condition) evaluate(request *Request) bool {
 	var text string
+	var number float64
 	var isPresent bool
-	if c.key.comparison == compareNetwork {
+	switch {
+	case c.key.comparison == compareNetwork:
 		isPresent = request.Context.SourceIP.IsValid()
-	} else {
+	case c.key.getNumber != nil:
+		number, isPresent = c.key.getNumber(request)
+	default:
 		text = c.key.getText(request)
 		isPresent = text != ""
 	}
@@ -124,6 +148,8 @@ func (c *condition) evaluate(request *Request) bool {
 		return c.holdsIfAbsent
 	case c.comparison == compareNetwork:
 		return c.isNegated != slices.ContainsFunc(c.networks, func(network netip.Prefix) bool { return network.Contains(request.Context.SourceIP) })
+	case c.orders != 0:
+		return c.isNegated != slices.ContainsFunc(c.numbers, func(limit float64) bool { return c.orders.matches(number, limit) })
 	case c.comparison == compareWildcards:
 		return c.isNegated != slices.ContainsFunc(c.values, func(pattern string) bool { return matchWildcards(pattern, text) })
 	default:
@@ -134,13 +160,14 @@ func (c *condition) evaluate(request *Request) bool {
 // conditionSyntax maps an operator and a key to values.
 type conditionSyntax map[string]map[string]oneOrMore[conditionValue]
 
-// conditionValue is a JSON string or boolean.
+// conditionValue is a JSON string, number or boolean.
 type conditionValue string
 
 func (v *conditionValue) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
-	if kind := decoder.PeekKind(); kind == 't' || kind == 'f' {
-		*v = conditionValue(strconv.FormatBool(kind == 't'))
-		return decoder.SkipValue()
+	if kind := decoder.PeekKind(); kind == 't' || kind == 'f' || kind == '0' {
+		literal, err := decoder.ReadValue()
+		*v = conditionValue(literal)
+		return err
 	}
 	return json.UnmarshalDecode(decoder, (*string)(v))
 }
@@ -189,6 +216,10 @@ func (c *condition) addValue(value string) error {
 	case compareNetwork:
 		network, err := parseNetwork(value)
 		c.networks = append(c.networks, network)
+		return err
+	case compareNumber, compareDate:
+		number, err := parseOrderedValue(c.comparison, value)
+		c.numbers = append(c.numbers, number)
 		return err
 	case compareBoolean, compareAbsence:
 		if value = strings.ToLower(value); value != "true" && value != "false" {

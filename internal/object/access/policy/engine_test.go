@@ -114,7 +114,7 @@ func TestUnsupportedElementsOfABucketPolicyAreRefusedByName(t *testing.T) {
 		{`"AWS": "*"`, `"AWS": "` + rolePrefix + `*"`, "has Principal"},
 		{`genomes/*`, `other/*`, `Resource in "other"`},
 		{`genomes/*`, `genomes*`, `Resource in "genomes*"`},
-		{`aws:SourceIp`, `s3:object-lock-mode`, `"s3:object-lock-mode" is not supported`},
+		{`aws:SourceIp`, `s3:x-amz-acl`, `"s3:x-amz-acl" is not supported`},
 		{`IpAddress`, `ForAnyValue:StringLike`, "ForAnyValue:StringLike on"},
 		{`10.0.0.0/8`, `10.0.0.0/33`, `"10.0.0.0/33"`},
 		{`10.0.0.0/8`, `::ffff:10.0.0.1`, "expected an IP address"},

@@ -47,6 +47,12 @@ type Context struct {
 	// IsUploadStep marks a request that begins or fills a multipart upload, and creates no object.
 	IsUploadStep bool
 
+	// ObjectLock is nil unless the request sets a retention or a legal hold.
+	ObjectLock *ObjectLock
+	// InheritsObjectLock marks a request whose ObjectLock is that of an existing upload. A condition on it counts as
+	// for a nil Context. The creation of the upload checks it, and the completion checks it again.
+	InheritsObjectLock bool
+
 	// Audience and Subject are verified claims of Principal.Issuer.
 	Audience, Subject string
 	// RoleSessionName and ExternalID are parameters of a request to assume a role.
