@@ -38,6 +38,14 @@ func parseHistory(t *testing.T, text string) (operations []Operation, changes []
 				op.Upload = value
 			case name == "keepsCurrent":
 				op.KeepsCurrent = true
+			case name == string(Governance), name == string(Compliance):
+				until, err := time.ParseDuration(value + "s")
+				require.NoError(t, err)
+				op.Protection.Retention = Retention{RetentionMode(name), until}
+			case name == "hold":
+				op.Protection.HasLegalHold = true
+			case name == "bypass":
+				op.BypassesGovernance = true
 			case name == "final":
 				op.Finality = op.Return + 15*time.Second
 			default:

@@ -145,7 +145,7 @@ func (l *lifetime) addAbsence(op *Operation) {
 
 func (l *lifetime) addRequestByID(op *Operation) error {
 	switch {
-	case op.Kind == Remove && op.Outcome == Succeeded, op.Outcome == NotFound && (op.Kind == ReadVersion || op.Kind == SetTag):
+	case op.Kind == Remove && op.Outcome == Succeeded, op.Outcome == NotFound && (op.Kind == ReadVersion || op.Kind == SetTag || op.changesProtection()):
 		l.addAbsence(op)
 	case op.HasTag:
 		// A copy begins with the tag of its source.

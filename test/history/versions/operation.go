@@ -37,6 +37,9 @@ const (
 	Remove Kind = "remove"
 	// SetTag gives the version with ID a Tag that no other request uses.
 	SetTag Kind = "setTag"
+	// SetRetention and SetLegalHold replace that part of the Protection of the version with ID.
+	SetRetention Kind = "setRetention"
+	SetLegalHold Kind = "setLegalHold"
 	// ReadCurrent finds Version, or the zero value if the key has no version.
 	ReadCurrent Kind = "readCurrent"
 	// ReadETag finds the current ETag without its ID, as ListObjects does.
@@ -54,6 +57,8 @@ const (
 	Succeeded          Outcome = "succeeded"
 	NotFound           Outcome = "notFound"
 	PreconditionFailed Outcome = "preconditionFailed"
+	// Locked is a Remove or a SetRetention that the version's Protection has refused.
+	Locked Outcome = "locked"
 	// Unknown changes may take effect once, or never.
 	Unknown Outcome = "unknown"
 )
@@ -66,6 +71,10 @@ type Operation struct {
 	// Tag is valid for SetTag, and for ReadVersion if HasTag is set.
 	Tag    string
 	HasTag bool
+	// Protection is what a change asks for, or what a read has found if HasProtection is set.
+	Protection         Protection
+	HasProtection      bool
+	BypassesGovernance bool
 	// IfMatch and IfAbsent are the conditions of a Write.
 	IfMatch  string
 	IfAbsent bool
@@ -100,6 +109,9 @@ func (op *Operation) String() string {
 	}
 	if op.Tag != "" {
 		text += fmt.Sprintf(" tag=%q", op.Tag)
+	}
+	if op.Protection != (Protection{}) || op.BypassesGovernance {
+		text += fmt.Sprintf(" protection=%+v bypass=%t", op.Protection, op.BypassesGovernance)
 	}
 	if op.Kind == List {
 		text += fmt.Sprintf(" entryCount=%d newest=%v", len(op.Entries), op.Entries[:min(3, len(op.Entries))])
