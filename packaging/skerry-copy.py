@@ -1025,10 +1025,22 @@ def replace_manifest(backup: Bucket, file: IO[bytes], initial_etag: str | None) 
         upload_object(backup, MANIFEST_KEY, read_parts(), {}, {})
 
 
+def warn_of_object_lock(job: Job) -> None:
+    # A store refuses the request if the bucket has no object lock, or the key may not know.
+    with contextlib.suppress(ClientError):
+        configuration = job.source.client.get_object_lock_configuration(Bucket=job.source.name).get("ObjectLockConfiguration", {})
+        if configuration.get("ObjectLockEnabled") == "Enabled":
+            print(
+                f"{job.source} has object lock. Retentions and legal holds are not copied; the copies get the default retention of {job.destination}, if any.",
+                file=sys.stderr,
+            )
+
+
 def run_backup(job: Job) -> None:
     """Copy the changes since the last run to a bucket with versioning, and write a manifest."""
     backup = job.destination
     job.source.client.head_bucket(Bucket=job.source.name)  # An unreadable source must fail before the backup changes.
+    warn_of_object_lock(job)
     create_bucket_if_absent(backup)
     if backup.client.get_bucket_versioning(Bucket=backup.name).get("Status") != "Enabled":
         backup.client.put_bucket_versioning(Bucket=backup.name, VersioningConfiguration={"Status": "Enabled"})
@@ -1231,6 +1243,7 @@ def copy_object(source: Bucket, destination: Bucket, key: str, listed_copy: List
 def run_copy(job: Job) -> None:
     """Start or continue a migration: copy the objects that are missing or newer."""
     next(list_objects(job.source, job.prefix), None)  # An unreadable source must fail before the destination changes.
+    warn_of_object_lock(job)
     create_bucket_if_absent(job.destination)
     is_continuation = has_marker(job)
     with hold_lease(job.destination, "copy", job.prefix) as job.lease:

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"skerry/internal/kv/client"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/internal/recordio"
@@ -32,7 +33,7 @@ func (s *Store) CopyObject(ctx context.Context, request CopyRequest) (codec.Info
 	if !request.isOntoSource() {
 		return s.copyData(ctx, request, write.Watch)
 	}
-	update := objectUpdate{bucket: request.Bucket, key: request.Key, versionID: request.Source.VersionID, modify: request.applyToSource}
+	update := objectUpdate{bucket: request.Bucket, key: request.Key, versionID: request.Source.VersionID, protection: request.Protection, modify: request.applyToSource}
 	if update.versionID == "" {
 		update.mayPrecedeOverwrite = func(source codec.Info) bool { return s.mayPrecedeOverwrite(&request, source) }
 	} else {
@@ -80,7 +81,7 @@ func (s *Store) copyData(ctx context.Context, request CopyRequest, watch *client
 	body.Algorithm = cmp.Or(request.Algorithm, source.Checksum.Algorithm)
 	put := PutRequest{
 		Bucket: request.Bucket, Key: request.Key, Body: body,
-		Metadata: request.mergeMetadata(source.Metadata), Condition: request.Condition,
+		Metadata: request.mergeMetadata(source.Metadata), Condition: request.Condition, Protection: request.Protection,
 	}
 	isAtomic := request.isOntoSource() && request.Source.VersionID == ""
 	if isAtomic {
@@ -187,7 +188,7 @@ func (r *CopyRequest) applyToSource(info *codec.Info) error {
 		return err
 	}
 	switch {
-	case !r.ReplaceMetadata && !r.ReplaceTags && r.Algorithm == codec.ChecksumNone && r.Source.VersionID == "":
+	case !r.ReplaceMetadata && !r.ReplaceTags && r.Algorithm == codec.ChecksumNone && r.Source.VersionID == "" && r.Protection == protocol.Protection{}:
 		return fmt.Errorf("%w: a copy onto its source must replace the metadata, tags or checksum algorithm", s3error.ErrInvalidRequest)
 	case r.Algorithm != codec.ChecksumNone && r.Algorithm != info.Checksum.Algorithm:
 		return errChecksumChanges

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -21,7 +22,7 @@ func (s *Store) DeleteVersion(ctx context.Context, bucket string, entry DeleteEn
 	write := s.records.BeginWrite(ctx, s.buckets.NewWriteRules(bucket, entry.Key))
 	if entry.VersionID != "" {
 		err := s.removeEntries(ctx, write, bucket, []*DeleteEntry{&entry})
-		return entry.Deleted, err
+		return entry.Deleted, cmp.Or(err, entry.checkUnlocked())
 	}
 	// An object proves that its bucket exists, so its deletion needs no other request.
 	if err := s.writeTombstone(ctx, write, bucket, &entry, true); !errors.Is(err, record.ErrNotFound) {

@@ -107,7 +107,9 @@ func (p *LifecyclePass) selectExpiredVersions(cursor *versionCursor, versions []
 		}
 		cursor.lastID, cursor.lastTime = version.Version.ID, version.ModTime
 		cursor.visitedCount++
-		if !expiry.IsDue(now) {
+		protection := version.Version.Protection
+		// The holder would refuse a locked version, at the cost of a write in every pass.
+		if !expiry.IsDue(now) || protection.LegalHold == protocol.LegalHoldOn || protection.IsEnforced(now, false) {
 			continue
 		}
 		index := slices.IndexFunc(expired, func(entry expiredEntry) bool { return entry.ruleID == expiry.RuleID })
@@ -144,7 +146,7 @@ func (p *LifecyclePass) removeExpiredVersions(ctx context.Context, write *client
 	}
 	outcomes, err := p.store.RemoveVersions(ctx, write, p.bucket, key, removals)
 	for index, version := range entry.versions {
-		if err != nil || outcomes[index] != record.NotRemoved {
+		if err != nil || outcomes[index] != record.NotRemoved && outcomes[index] != record.RemovalRefused {
 			versionIDs = append(versionIDs, version.FormatID())
 		}
 	}

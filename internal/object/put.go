@@ -24,9 +24,10 @@ func (s *Store) PutObject(ctx context.Context, request PutRequest) (codec.Info, 
 		return codec.Info{}, err
 	}
 	target := reference.Target{
-		Bucket:    request.Bucket,
-		Key:       s.LocateObject(request.Bucket, request.Key),
-		Condition: request.Condition.Convert(),
+		Bucket:     request.Bucket,
+		Key:        s.LocateObject(request.Bucket, request.Key),
+		Condition:  request.Condition.Convert(),
+		Protection: request.Protection,
 	}
 	ctx = s.records.BeginRequest(ctx)
 	rules := s.buckets.NewWriteRules(request.Bucket, request.Key)
@@ -35,6 +36,9 @@ func (s *Store) PutObject(ctx context.Context, request PutRequest) (codec.Info, 
 	if request.Body.Size < 0 || request.Body.Size > MaxInlineBytes && request.Body.admitInline == nil {
 		// Do not receive gigabytes for a bucket that does not exist.
 		identity, err := s.buckets.FindBucket(ctx, request.Bucket, target.Key.Set)
+		if err == nil {
+			err = s.buckets.AdmitProtection(ctx, request.Bucket, request.Key, request.Protection)
+		}
 		if err != nil {
 			return codec.Info{}, err
 		}

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,7 @@ import (
 	"skerry/internal/object/s3error"
 )
 
-// RemoveVersions removes versions of one key for good, in one commit. A version that is absent or fails its conditions is no error.
+// RemoveVersions removes versions of one key for good, in one commit. A version that is absent, is locked or fails its conditions is no error.
 func (s *Store) RemoveVersions(ctx context.Context, write *client.ClientWrite, bucket, key string, removals []record.Removal) ([]record.RemovalOutcome, error) {
 	return s.writeRemovals(ctx, write, bucket, key, record.Write{Removals: removals})
 }
@@ -43,7 +44,7 @@ func (s *Store) removeEntries(ctx context.Context, write *client.ClientWrite, bu
 	}
 	var outcomes []record.RemovalOutcome
 	if !entries[0].needsRead() {
-		outcomes, err = s.RemoveVersions(ctx, write, bucket, entries[0].Key, removals)
+		outcomes, err = s.writeRemovals(ctx, write, bucket, entries[0].Key, record.Write{Removals: removals, BypassesGovernance: entries[0].BypassesGovernance})
 	} else {
 		outcomes, err = s.removeIfMatching(ctx, write, bucket, entries[0])
 	}
@@ -52,6 +53,15 @@ func (s *Store) removeEntries(ctx context.Context, write *client.ClientWrite, bu
 	}
 	for index, entry := range entries {
 		entry.Deleted = Deletion{VersionID: entry.VersionID, IsDeleteMarker: outcomes[index] == record.RemovedDeleteMarker}
+		entry.isLocked = outcomes[index] == record.RemovalRefused
+	}
+	return nil
+}
+
+// checkUnlocked follows removeEntries, whose error applies to all entries of the key.
+func (e *DeleteEntry) checkUnlocked() error {
+	if e.isLocked {
+		return s3error.ErrObjectLocked
 	}
 	return nil
 }
@@ -76,7 +86,7 @@ func (s *Store) removeIfMatching(ctx context.Context, write *client.ClientWrite,
 			return s3error.ErrPreconditionFailed
 		}
 		// The ETag of an ID never changes.
-		removal := record.Write{Removals: []record.Removal{{ID: stored.Version.ID}}}
+		removal := record.Write{Removals: []record.Removal{{ID: stored.Version.ID}}, BypassesGovernance: entry.BypassesGovernance}
 		if stored.Version.ID.IsZero() {
 			removal = record.Write{Removals: []record.Removal{{ID: record.NullVersionID}}, Condition: stored.RequireUnchanged()}
 		}
@@ -125,5 +135,8 @@ func (g *removalGroups) listMembers(leader int) []*DeleteEntry {
 func (g *removalGroups) shareResults(results []error) {
 	for follower, leader := range g.leaders {
 		results[follower] = results[leader]
+	}
+	for index := range results {
+		results[index] = cmp.Or(results[index], g.entries[index].checkUnlocked())
 	}
 }

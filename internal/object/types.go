@@ -7,6 +7,7 @@ import (
 
 	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/client"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/object/codec"
 )
 
@@ -58,6 +59,8 @@ type PutRequest struct {
 	Body        Body
 	Metadata    codec.Metadata
 	Condition   Condition
+	// Protection needs a bucket with object lock, whose default retention applies unless this has one.
+	Protection protocol.Protection
 	// AdmitInline, if set, lets a hot key store up to MaxHotBytes inline. It precedes such a write.
 	AdmitInline AdmitFunc
 }
@@ -82,8 +85,12 @@ type DeleteEntry struct {
 	Condition Condition
 	// DataDenial, if set, is the error for a VersionID that names an object instead of a delete marker.
 	DataDenial error
+	// BypassesGovernance must be equal in the entries that name versions of one key.
+	BypassesGovernance bool
 	// Deleted is set by Store.DeleteObjects.
 	Deleted Deletion
+	// isLocked means that the protection of the version has refused its removal.
+	isLocked bool
 }
 
 // Deletion is the version that a deletion has removed, or the delete marker that it has added. It is zero without versioning.
@@ -108,6 +115,8 @@ type CopyRequest struct {
 	ReplaceTags     bool                    // use Metadata.Tags instead of the source's
 	Algorithm       codec.ChecksumAlgorithm // ChecksumNone keeps the source's algorithm
 	Condition       Condition
+	// Protection is as in PutRequest. A copy does not inherit that of its source.
+	Protection protocol.Protection
 	// TagDenial, if set, is the error of a copy that would carry over any tag of the source.
 	TagDenial error
 }

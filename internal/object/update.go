@@ -19,8 +19,9 @@ type objectUpdate struct {
 	bucket, key, versionID string
 	// keepModTime changes the version in place. Otherwise the result counts as a new upload, whose data must have full redundancy.
 	keepModTime bool
-	// requiresVersioning is as in reference.Target.
+	// requiresVersioning and protection are as in reference.Target.
 	requiresVersioning bool
+	protection         protocol.Protection
 	// condition guards the current version, if versionID names the source.
 	condition record.Condition
 	// mayPrecedeOverwrite, if set, says whether record.ErrOverwritten is a success for the version that was read.
@@ -42,7 +43,7 @@ func (s *Store) updateObject(ctx context.Context, write *client.ClientWrite, upd
 			return err
 		}
 		target := reference.Target{Bucket: update.bucket, Key: s.LocateObject(update.bucket, update.key), ClientWrite: write, KeepModTime: update.keepModTime}
-		target.RequiresVersioning = update.requiresVersioning
+		target.RequiresVersioning, target.Protection = update.requiresVersioning, update.protection
 		if target.Condition, err = s.buildUpdateCondition(ctx, &update, target, &stored); err != nil {
 			return err
 		}

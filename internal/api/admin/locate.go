@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"skerry/internal/api/s3header"
 	extentclient "skerry/internal/extent/client"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/recordname"
@@ -65,6 +66,10 @@ type ObjectLocation struct {
 	IsDeleteMarker bool      `json:"delete_marker,omitempty"`
 	ETag           string    `json:"etag,omitempty"`
 	Modified       time.Time `json:"modified,omitzero"`
+	// These describe the version's object lock.
+	RetentionMode string    `json:"retention_mode,omitempty"`
+	RetainUntil   time.Time `json:"retain_until,omitzero"`
+	HasLegalHold  bool      `json:"legal_hold,omitempty"`
 	// InlineBytes and InlineDataShards describe the data stored with the record.
 	InlineBytes      int              `json:"inline_bytes"`
 	InlineDataShards int              `json:"inline_data_shards"`
@@ -152,6 +157,10 @@ func (s *CommandServer) LocateObject(ctx context.Context, request LocateRequest)
 		return location, nil
 	}
 	location.ETag, location.Modified = value.ETag, value.ModTime
+	protection := value.Version.Protection
+	if location.HasLegalHold = protection.LegalHold == protocol.LegalHoldOn; protection.Mode != protocol.NoRetention {
+		location.RetentionMode, location.RetainUntil = s3header.FormatRetentionMode(protection.Mode), protection.GetEndTime()
+	}
 	location.InlineBytes, location.InlineDataShards = value.DataSize, int(newest.DataShards)
 	if version == nil && codec.NeedsData(value) {
 		value, err = s.options.Records.ReadRevision(ctx, key, newest)

@@ -63,6 +63,8 @@ var errorCodes = [...]struct {
 	{s3error.ErrInvalidRange, http.StatusRequestedRangeNotSatisfiable, "InvalidRange"},
 	{s3error.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},
 	{s3error.ErrBucketExists, http.StatusConflict, "BucketAlreadyOwnedByYou"},
+	{s3error.ErrInvalidBucketState, http.StatusConflict, "InvalidBucketState"},
+	{s3error.ErrObjectLocked, http.StatusForbidden, "AccessDenied"},
 	{quota.ErrExceeded, http.StatusForbidden, "QuotaExceeded"},
 	{s3error.ErrBadDigest, http.StatusBadRequest, "BadDigest"},
 	{s3error.ErrEntityTooLarge, http.StatusBadRequest, "EntityTooLarge"},

@@ -59,8 +59,10 @@ type Entry struct {
 	EncodedSource string `json:"encoded_source,omitempty"`
 	// Rule is the ID of the lifecycle rule that caused a deletion.
 	Rule string `json:"rule,omitempty"`
-	// Parameters is the body of an admin command, the query string of an admin query, or the Status of PutBucketVersioning.
+	// Parameters is the body of an admin command, the query string of an admin query, the Status of PutBucketVersioning, or a requested object lock.
 	Parameters string `json:"parameters,omitempty"`
+	// BypassesGovernance means that the request has asked to bypass governance retention, and was permitted to for some key.
+	BypassesGovernance bool `json:"bypass_governance,omitempty"`
 
 	Status        int        `json:"status"`
 	Error         string     `json:"error,omitempty"`

@@ -95,7 +95,14 @@ func (r *request) createBucket() error {
 	if err != nil {
 		return err
 	}
+	hasLock, err := r.authorizeLockOfNewBucket()
+	if err != nil {
+		return err
+	}
 	r.setHeader("Location", "/"+r.bucket)
+	if hasLock {
+		return r.writeEmpty(http.StatusOK, r.buckets.CreateBucketWithLock(r.ctx, r.bucket, tags...))
+	}
 	return r.writeEmpty(http.StatusOK, r.buckets.CreateBucket(r.ctx, r.bucket, tags...))
 }
 

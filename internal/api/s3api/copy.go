@@ -52,7 +52,7 @@ func (r *request) copyObject() error {
 		}
 	}
 	copyRequest := object.CopyRequest{
-		Bucket: r.bucket, Key: r.key, Source: source, Condition: condition, Algorithm: algorithm,
+		Bucket: r.bucket, Key: r.key, Source: source, Condition: condition, Algorithm: algorithm, Protection: r.protection,
 		Metadata: metadata, ReplaceMetadata: replaceMetadata, ReplaceTags: replaceTags,
 		TagDenial: cmp.Or(r.authorizeActionOnVersion(policy.GetObjectTagging, source.Bucket, source.Key, source.VersionID),
 			r.authorizeAction(policy.PutObjectTagging, r.bucket, r.key)),

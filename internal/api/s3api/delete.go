@@ -81,9 +81,14 @@ func (r *request) deleteObject() error {
 	if r.versionID != "" {
 		r.audit.removedVersionIDs = []string{r.versionID}
 	}
-	deleted, err := r.objects.DeleteVersion(r.ctx, r.bucket, object.DeleteEntry{Key: r.key, VersionID: r.versionID, Condition: condition, DataDenial: r.dataDenial})
+	entry := object.DeleteEntry{Key: r.key, VersionID: r.versionID, Condition: condition, DataDenial: r.dataDenial}
+	bypass, err := r.authorizeRemovalBypass(&entry)
+	if err != nil {
+		return err
+	}
+	deleted, err := r.objects.DeleteVersion(r.ctx, r.bucket, entry)
 	r.reportVersion(&codec.Info{VersionID: deleted.VersionID, IsDeleteMarker: deleted.IsDeleteMarker})
-	return r.writeEmpty(http.StatusNoContent, err)
+	return r.writeEmpty(http.StatusNoContent, bypass.explainRefusal(err))
 }
 
 func (r *request) deleteObjects() error {
@@ -115,14 +120,20 @@ func (r *request) deleteObjects() error {
 	}
 	var validTargets []deleteTarget
 	var entries []object.DeleteEntry
+	var bypasses []governanceBypass
 	for _, target := range document.Objects {
 		entry := target.buildEntry()
-		if err := cmp.Or(r.authorizeDeletion(&entry), target.validate()); err != nil {
+		var bypass governanceBypass
+		err := cmp.Or(r.authorizeDeletion(&entry), target.validate())
+		if err == nil {
+			bypass, err = r.authorizeRemovalBypass(&entry)
+		}
+		if err != nil {
 			addOutcome(target, object.Deletion{}, err)
 			continue
 		}
 		validTargets = append(validTargets, target)
-		entries = append(entries, entry)
+		entries, bypasses = append(entries, entry), append(bypasses, bypass)
 	}
 	if err := r.ticket.AdmitBatch(r.ctx, len(document.Objects)); err != nil {
 		return err
@@ -134,7 +145,7 @@ func (r *request) deleteObjects() error {
 		return err
 	}
 	for i, err := range entryErrors {
-		addOutcome(validTargets[i], entries[i].Deleted, err)
+		addOutcome(validTargets[i], entries[i].Deleted, bypasses[i].explainRefusal(err))
 	}
 	// Clients retry only a failure of the whole request.
 	if err := r.body.sendTime.CheckRefusal(); err != nil {

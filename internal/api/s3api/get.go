@@ -110,6 +110,7 @@ func (r *request) setObjectHeaders(result *object.Object) (status int, err error
 	if r.versionID == "" {
 		r.setExpirationHeader(&result.Info)
 	}
+	r.setProtectionHeaders(result.Protection)
 	r.correctDateHeader()
 	r.setHeader("Accept-Ranges", "bytes")
 	r.setHeader("Content-Length", strconv.FormatInt(result.Length, 10))

@@ -14,10 +14,7 @@ import (
 	"skerry/internal/object/s3error"
 )
 
-const (
-	storageClassHeader      = "X-Amz-Storage-Class"
-	objectLockEnabledHeader = "X-Amz-Bucket-Object-Lock-Enabled"
-)
+const storageClassHeader = "X-Amz-Storage-Class"
 
 // inputs names the parts of a request that an operation honours. Apart from the headers of ignored.go, a request with any
 // other is refused: to ignore a condition, a range or a checksum would change data against the client's intent.
@@ -87,8 +84,11 @@ func (op *operation) checkInputs(header http.Header, query url.Values, isVersion
 }
 
 // acceptsVersion2 is false if the holder of a Version 2 URL could select other data by changing or
-// removing a parameter of op, such as the prefix of a listing.
+// removing a parameter of op, such as the prefix of a listing, or could turn an upload into another change by adding one.
 func (op *operation) acceptsVersion2() bool {
+	if op.subresource != "" && !op.isRead() && !sigv4.IsSignedInVersion2(op.subresource) {
+		return false
+	}
 	for name := range op.parameters {
 		selectsPageOfSignedUpload := name == "max-parts" || name == "part-number-marker"
 		if !sigv4.IsSignedInVersion2(name) && !selectsPageOfSignedUpload {
@@ -160,8 +160,6 @@ func checkHeaderValue(name, value string) error {
 		}
 	case storageClassHeader:
 		isSupported = value == standardStorageClass
-	case objectLockEnabledHeader:
-		isSupported = strings.EqualFold(value, "false")
 	case s3header.ChecksumModeHeader:
 		isSupported = strings.EqualFold(value, "ENABLED")
 	}

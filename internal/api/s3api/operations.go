@@ -19,8 +19,10 @@ var (
 		acceptHeaders("Range", "If-Range", "If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since"),
 		acceptHeaders(s3header.ChecksumModeHeader, taggingDirectiveHeader))
 
-	aclInputs      = mergeInputs(acceptHeaders(cannedACLHeader), refuseHeaders(grantHeaderPrefix))
-	metadataInputs = mergeInputs(aclInputs, refuseHeaders(redirectHeader),
+	aclInputs        = mergeInputs(acceptHeaders(cannedACLHeader), refuseHeaders(grantHeaderPrefix))
+	protectionInputs = acceptHeaders(s3header.RetentionModeHeader, s3header.RetainUntilHeader, s3header.LegalHoldHeader)
+	bypassInputs     = acceptHeaders(s3header.BypassHeader)
+	metadataInputs   = mergeInputs(aclInputs, protectionInputs, refuseHeaders(redirectHeader),
 		acceptHeaders(s3header.UserMetadataPrefix, s3header.TaggingHeader, storageClassHeader, encryptionHeader))
 	writeConditionInputs = acceptHeaders("If-Match", "If-None-Match")
 	copySourceInputs     = mergeInputs(refuseHeaders(copyRangeHeader), acceptHeaders(copySourceHeader), acceptHeaders(copyConditionHeaders...))
@@ -50,7 +52,7 @@ func listBucketOperations() []*operation {
 			objectListInputs, acceptParameters("key-marker", "version-id-marker", metadataParameter)),
 		newOperation("GET /bucket?uploads", "ListMultipartUploads", policy.ListBucketMultipartUploads, (*request).listUploads,
 			listInputs, acceptParameters("max-uploads", "key-marker", "upload-id-marker")),
-		newOperation("POST /bucket?delete", "DeleteObjects", policy.DeleteObject, (*request).deleteObjects, bodyInputs).withKeysInBody(),
+		newOperation("POST /bucket?delete", "DeleteObjects", policy.DeleteObject, (*request).deleteObjects, bodyInputs, bypassInputs).withKeysInBody(),
 	}
 }
 
@@ -66,6 +68,9 @@ func listConfigurationOperations() []*operation {
 		newOperation("DELETE /bucket?encryption", "DeleteBucketEncryption", policy.PutEncryptionConfiguration, (*request).deleteBucketEncryption),
 		newOperation("GET /bucket?versioning", "GetBucketVersioning", policy.GetBucketVersioning, (*request).getBucketVersioning),
 		newOperation("PUT /bucket?versioning", "PutBucketVersioning", policy.PutBucketVersioning, (*request).putBucketVersioning, bodyInputs),
+		newOperation("GET /bucket?object-lock", "GetObjectLockConfiguration", policy.GetBucketObjectLockConfiguration, (*request).getObjectLockConfiguration),
+		newOperation("PUT /bucket?object-lock", "PutObjectLockConfiguration", policy.PutBucketObjectLockConfiguration, (*request).putObjectLockConfiguration,
+			bodyInputs, acceptHeaders(lockTokenHeader)),
 		newOperation("GET /bucket?cors", "GetBucketCors", policy.GetBucketCORS, (*request).getCORSRules),
 		newOperation("PUT /bucket?cors", "PutBucketCors", policy.PutBucketCORS, (*request).putCORSRules, bodyInputs),
 		newOperation("DELETE /bucket?cors", "DeleteBucketCors", policy.PutBucketCORS, (*request).deleteCORSRules),
@@ -97,7 +102,6 @@ func listFixedOperations() []*operation {
 		return func(r *request) error { return writeFixedXML(r, rootName, document) }
 	}
 	return []*operation{
-		newOperation("GET /bucket?object-lock", "GetObjectLockConfiguration", policy.GetBucketObjectLockConfiguration, reportAbsence("ObjectLockConfigurationNotFoundError")),
 		newOperation("GET /bucket?replication", "GetBucketReplication", policy.GetReplicationConfiguration, reportAbsence("ReplicationConfigurationNotFoundError")),
 		newOperation("GET /bucket?website", "GetBucketWebsite", policy.GetBucketWebsite, reportAbsence("NoSuchWebsiteConfiguration")),
 		newOperation("GET /bucket?ownershipControls", "GetBucketOwnershipControls", policy.GetBucketOwnershipControls, reportAbsence("OwnershipControlsNotFoundError")),
@@ -117,12 +121,19 @@ func listObjectOperations() []*operation {
 			dataInputs, metadataInputs, writeConditionInputs, checksumTypeInputs).withClass(objectUpload),
 		newOperation("COPY /bucket/key", "CopyObject", policy.PutObject, (*request).copyObject,
 			copySourceInputs, metadataInputs, writeConditionInputs, algorithmInputs, acceptHeaders(metadataDirectiveHeader, taggingDirectiveHeader)),
-		newOperation("DELETE /bucket/key", "DeleteObject", policy.DeleteObject, (*request).deleteObject, versionInputs, writeConditionInputs).withClass(objectDeletion),
+		newOperation("DELETE /bucket/key", "DeleteObject", policy.DeleteObject, (*request).deleteObject,
+			versionInputs, writeConditionInputs, bypassInputs).withClass(objectDeletion),
 		newOperation("GET /bucket/key?attributes", "GetObjectAttributes", policy.GetObject, (*request).getObjectAttributes,
 			versionInputs, acceptHeaders(objectAttributesHeader, "X-Amz-Max-Parts", "X-Amz-Part-Number-Marker")).withAction(policy.GetObjectAttributes),
 		newOperation("GET /bucket/key?tagging", "GetObjectTagging", policy.GetObjectTagging, (*request).getTagging, versionInputs),
 		newOperation("PUT /bucket/key?tagging", "PutObjectTagging", policy.PutObjectTagging, (*request).putTagging, versionInputs, bodyInputs),
 		newOperation("DELETE /bucket/key?tagging", "DeleteObjectTagging", policy.DeleteObjectTagging, (*request).deleteTagging, versionInputs),
+		newOperation("GET /bucket/key?retention", "GetObjectRetention", policy.GetObjectRetention, (*request).getRetention, versionInputs),
+		newOperation("PUT /bucket/key?retention", "PutObjectRetention", policy.PutObjectRetention, (*request).putRetention,
+			versionInputs, bodyInputs, bypassInputs).withConditionsInBody(),
+		newOperation("GET /bucket/key?legal-hold", "GetObjectLegalHold", policy.GetObjectLegalHold, (*request).getLegalHold, versionInputs),
+		newOperation("PUT /bucket/key?legal-hold", "PutObjectLegalHold", policy.PutObjectLegalHold, (*request).putLegalHold,
+			versionInputs, bodyInputs).withConditionsInBody(),
 		newOperation("GET /bucket/key?acl", "GetObjectAcl", policy.GetObjectACL, (*request).getACL, versionInputs),
 		newOperation("PUT /bucket/key?acl", "PutObjectAcl", policy.PutObjectACL, (*request).putACL, versionInputs, bodyInputs, aclInputs),
 
@@ -132,7 +143,7 @@ func listObjectOperations() []*operation {
 		newOperation("COPY /bucket/key?uploadId", "UploadPartCopy", policy.PutObject, (*request).copyPart,
 			copySourceInputs, acceptParameters("partNumber"), acceptHeaders(copyRangeHeader)).asUploadStep(),
 		newOperation("POST /bucket/key?uploadId", "CompleteMultipartUpload", policy.PutObject, (*request).completeUpload,
-			inputs{hasBody: true}, checksumInputs, checksumTypeInputs, writeConditionInputs, acceptHeaders(objectSizeHeader, encryptionHeader)),
+			inputs{hasBody: true}, checksumInputs, checksumTypeInputs, writeConditionInputs, protectionInputs, acceptHeaders(objectSizeHeader, encryptionHeader)),
 		newOperation("DELETE /bucket/key?uploadId", "AbortMultipartUpload", policy.AbortMultipartUpload, (*request).abortUpload),
 		newOperation("GET /bucket/key?uploadId", "ListParts", policy.ListMultipartUploadParts, (*request).listParts, acceptParameters("max-parts", "part-number-marker")),
 	}

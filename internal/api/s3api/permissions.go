@@ -122,6 +122,9 @@ func (r *request) authorizeAction(action policy.Action, bucket, key string) erro
 // authorizeOperation covers the resource of the URL. The header must have no ignored entries.
 func (r *request) authorizeOperation() error {
 	r.readConditions()
+	if err := r.readProtectionHeaders(); err != nil {
+		return err
+	}
 	if r.operation.parameters[versionIDParameter] {
 		r.versionID = r.query.Get(versionIDParameter)
 	}
@@ -132,9 +135,11 @@ func (r *request) authorizeOperation() error {
 		}
 	}
 	if r.header.Get(s3header.TaggingHeader) != "" {
-		return r.authorizeAction(policy.PutObjectTagging, r.bucket, r.key)
+		if err := r.authorizeAction(policy.PutObjectTagging, r.bucket, r.key); err != nil {
+			return err
+		}
 	}
-	return nil
+	return r.authorizeProtectionHeaders()
 }
 
 // authorizeResource checks needed for the version that the URL names.

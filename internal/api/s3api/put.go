@@ -30,7 +30,7 @@ func (r *request) putObject() error {
 		return err
 	}
 	info, err := r.objects.PutObject(r.ctx, object.PutRequest{
-		Bucket: r.bucket, Key: r.key, Body: body, Metadata: metadata, Condition: condition, AdmitInline: r.ticket.AddWriteCredits,
+		Bucket: r.bucket, Key: r.key, Body: body, Metadata: metadata, Condition: condition, Protection: r.protection, AdmitInline: r.ticket.AddWriteCredits,
 	})
 	if errors.Is(err, s3error.ErrPreconditionFailed) || errors.Is(err, s3error.ErrNoSuchKey) {
 		r.discardUnreadBody()

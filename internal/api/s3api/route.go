@@ -50,7 +50,7 @@ type operation struct {
 	name string
 	// actions are needed on the resource of the URL. serve authorizes any resource that the headers or the body name.
 	actions []policy.Action
-	// coverage is access.SomeKey if only the body names the objects.
+	// coverage is access.SomeKey if only the body names the objects, or has the values of the conditions.
 	coverage access.Coverage
 	// isUploadStep is the value of policy.Context.IsUploadStep.
 	isUploadStep bool
@@ -109,6 +109,9 @@ func (op *operation) withKeysInBody() *operation {
 	op.coverage = access.SomeKey
 	return op
 }
+
+// withConditionsInBody leaves the decision to serve, unless no statement could allow the operation.
+func (op *operation) withConditionsInBody() *operation { return op.withKeysInBody() }
 
 func (op *operation) isRead() bool {
 	return op.method == http.MethodGet || op.method == http.MethodHead

@@ -22,6 +22,12 @@ func FormatLocation(location admin.ObjectLocation) string {
 	if location.VersionID != "" {
 		d.addRow("Version ID:", location.VersionID)
 	}
+	if location.RetentionMode != "" {
+		d.addRow("Retention:", location.RetentionMode+" until "+formatTime(location.RetainUntil))
+	}
+	if location.HasLegalHold {
+		d.addRow("Legal hold:", "ON")
+	}
 	if location.Found && !location.Deleted {
 		d.addRow("Data:", describeData(location))
 	}

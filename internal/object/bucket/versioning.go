@@ -30,23 +30,26 @@ func (c *Catalog) SetVersioning(ctx context.Context, name string, mode protocol.
 		if err == nil {
 			err = c.checkReplacement(ctx, name, &bucket)
 		}
+		if err == nil && bucket.Lock.IsEnabled && mode != protocol.VersioningEnabled {
+			err = fmt.Errorf("%w: object lock forbids the suspension of versioning", s3error.ErrInvalidBucketState)
+		}
 		if err == nil && !bucket.GetVersioning().KeepsVersions() {
-			err = c.changeVersioning(ctx, name, &bucket, protocol.VersioningPreparing)
+			err = c.changeVersioning(ctx, name, &bucket, protocol.VersioningPreparing, bucket.Lock)
 		}
 		if err != nil {
 			return err
 		}
-		return c.changeVersioning(ctx, name, &bucket, mode)
+		return c.changeVersioning(ctx, name, &bucket, mode, bucket.Lock)
 	})
 }
 
 // RequireVersionSupport returns format.ErrNotFinalized while a server may not know versions.
 func (c *Catalog) RequireVersionSupport() error { return c.gate.Require(format.Version5, "versioning") }
 
-// changeVersioning returns once every scope has mode. It writes the main record even if that has mode, which makes a delayed change too late.
-func (c *Catalog) changeVersioning(ctx context.Context, name string, bucket *codec.BucketRecord, mode protocol.VersioningMode) error {
-	if bucket.Versioning != mode {
-		bucket.Versioning, bucket.IsVersioningPending = mode, true
+// changeVersioning returns once every scope has mode and lock. It writes the main record even if that has both, which makes a delayed change too late.
+func (c *Catalog) changeVersioning(ctx context.Context, name string, bucket *codec.BucketRecord, mode protocol.VersioningMode, lock protocol.ObjectLock) error {
+	if bucket.Versioning != mode || bucket.Lock != lock {
+		bucket.Versioning, bucket.Lock, bucket.IsVersioningPending = mode, lock, true
 		if err := c.changeBucketState(ctx, name, bucket, codec.BucketActive); err != nil {
 			return err
 		}
@@ -75,22 +78,28 @@ func (c *Catalog) settleVersioning(ctx context.Context, name string, bucket *cod
 }
 
 // GetVersioning returns a mode that every later write obeys. It first completes a change that was interrupted.
-func (c *Catalog) GetVersioning(ctx context.Context, name string) (mode protocol.VersioningMode, err error) {
+func (c *Catalog) GetVersioning(ctx context.Context, name string) (protocol.VersioningMode, error) {
+	versioning, err := c.readSettledVersioning(ctx, name)
+	return versioning.Mode, err
+}
+
+// readSettledVersioning returns the zero value for a bucket that keeps no versions.
+func (c *Catalog) readSettledVersioning(ctx context.Context, name string) (versioning protocol.Versioning, err error) {
 	err = recordio.RetryOnConflict(ctx, func() error {
+		versioning = protocol.Versioning{}
 		bucket, err := c.readBucket(ctx, name)
 		if err != nil || !bucket.GetVersioning().KeepsVersions() {
 			return err
 		}
-		if mode = bucket.Versioning; !bucket.IsVersioningPending {
+		if versioning = bucket.GetVersioning(); !bucket.IsVersioningPending {
 			return nil
 		}
-		if bucket, err = c.readActiveBucket(ctx, name); err != nil || bucket.Versioning != mode {
-			mode = protocol.VersioningOff
+		if bucket, err = c.readActiveBucket(ctx, name); err != nil || bucket.GetVersioning() != versioning {
 			return cmp.Or(err, recordio.ErrConflict)
 		}
 		return c.settleVersioning(ctx, name, &bucket)
 	})
-	return mode, err
+	return versioning, err
 }
 
 // PeekVersioning returns the state under which this server writes the objects of a bucket now. It may be outdated.
@@ -140,9 +149,14 @@ func (c *Catalog) refreshVersioning(ctx context.Context, name, key string, refus
 	if err != nil {
 		return refused, err
 	}
-	versioning := bucket.GetVersioning().SelectNewer(c.PeekVersioning(name))
+	return c.rememberVersioning(name, bucket.GetVersioning()), nil
+}
+
+// rememberVersioning returns the newest state that this server knows afterwards.
+func (c *Catalog) rememberVersioning(name string, read protocol.Versioning) protocol.Versioning {
+	versioning := read.SelectNewer(c.PeekVersioning(name))
 	c.versioningHints.Set(name, versioning, 1)
-	return versioning, nil
+	return versioning
 }
 
 // findFirstObject returns at most one record of the bucket's objects. It first turns into tombstones the heads that only await that.

@@ -82,6 +82,7 @@ func DecodeObject(value record.Value) (ObjectRecord, error) {
 // SetVersion sets the fields that describe version.
 func (o *ObjectRecord) SetVersion(version record.Version) {
 	o.Version, o.VersionID, o.IsDeleteMarker = version, version.FormatID(), version.IsDeleteMarker
+	o.Protection = version.Protection
 }
 
 // RequireUnchanged returns the condition of a write that changes this version, whether it is current or not.

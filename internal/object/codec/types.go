@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/protocol"
 )
 
 // Limits of the S3 API.
@@ -47,6 +48,7 @@ type Info struct {
 	// VersionID is "null" for a null version, and empty for an object whose key has no versions.
 	VersionID      string
 	IsDeleteMarker bool
+	Protection     protocol.Protection
 	// SourceVersionID is set only in the result of a copy.
 	SourceVersionID string
 }

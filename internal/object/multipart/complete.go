@@ -53,6 +53,11 @@ func (c *Coordinator) attemptCompletion(ctx context.Context, upload codec.Upload
 		return codec.Info{}, fmt.Errorf("%w: %w", record.ErrUnavailable, s3error.ErrCompletionUndecidable)
 	}
 	ctx = c.records.BeginRequest(ctx)
+	if request.AuthorizeProtection != nil {
+		if err := request.AuthorizeProtection(upload.Protection, upload.Initiated); err != nil {
+			return codec.Info{}, err
+		}
+	}
 	write := c.beginObjectWrite(ctx, &upload)
 	isReceiptNeeded := false
 	defer func() { write.Tracker.End(isReceiptNeeded) }()
@@ -125,7 +130,7 @@ func (c *Coordinator) commitParts(ctx context.Context, upload *codec.UploadRecor
 	if err != nil {
 		return info, false, err
 	}
-	target := reference.Target{Bucket: upload.Bucket, Key: c.objects.LocateObject(upload.Bucket, upload.Key), ClientWrite: write, Condition: condition}
+	target := reference.Target{Bucket: upload.Bucket, Key: c.objects.LocateObject(upload.Bucket, upload.Key), ClientWrite: write, Condition: condition, Protection: upload.Protection}
 	stored.ModTime, err = c.writer.WriteObject(ctx, target, &stored, func(ctx context.Context) error {
 		if err := c.storeReceipt(ctx, upload, write.Tracker.GetReceipt(), stored.Info); err != nil {
 			return err

@@ -60,6 +60,8 @@ type Target struct {
 	PartNumber  int           // 0 for an object
 	// RequiresVersioning refuses a write that would replace a null version.
 	RequiresVersioning bool
+	// Protection is that of a new version.
+	Protection protocol.Protection
 	// ConfirmedToken is as in record.Write.
 	ConfirmedToken uint64
 }
@@ -149,8 +151,11 @@ func (w *Writer) WriteObject(ctx context.Context, target Target, stored *codec.O
 				return err
 			}
 		}
+		if err := w.buckets.AdmitProtection(ctx, target.Bucket, target.GetObjectKey(), target.Protection); err != nil {
+			return err
+		}
 		if target.GetKind() == recordname.KindObject {
-			write.Versioning = versioning
+			write.Versioning, write.Protection = versioning, target.Protection
 		}
 		if write.Versioning.KeepsVersions() || !stored.Version.ID.IsZero() {
 			if write.DataIDs, err = stored.EncodeDataIDs(); err != nil {

@@ -68,3 +68,29 @@ resource "aws_s3_object" "readme" {
   key     = "public/README"
   content = "A reference dataset."
 }
+
+resource "aws_s3_bucket" "records" {
+  bucket              = "records"
+  object_lock_enabled = true
+  force_destroy       = true
+}
+
+resource "aws_s3_bucket_object_lock_configuration" "records" {
+  bucket = aws_s3_bucket.records.id
+  rule {
+    default_retention {
+      mode  = "GOVERNANCE"
+      years = 1
+    }
+  }
+}
+
+resource "aws_s3_object" "report" {
+  bucket                        = aws_s3_bucket_object_lock_configuration.records.bucket
+  key                           = "report"
+  content                       = "A clinical record."
+  object_lock_mode              = "GOVERNANCE"
+  object_lock_retain_until_date = "2090-01-31T00:00:00Z"
+  object_lock_legal_hold_status = "ON"
+  force_destroy                 = true
+}
