@@ -9,7 +9,7 @@
 #   SERVERS    number of servers (16)
 #   DISKS      disks of each server (4)
 #   BASE_PORT  first port; each server uses two (9000)
-#   FLAGS      further flags of test/versionbench
+#   FLAGS      further flags of test/versionbench; with --object-lock, only its operations are timed
 set -euo pipefail
 
 cluster=$(dirname "$0")/local-cluster.sh
@@ -56,7 +56,7 @@ export SKERRY_ACCESS_KEY SKERRY_SECRET_KEY
 time_before_load=$(date -u +%FT%T.%3NZ)
 go run -C "$(dirname "$0")/.." ./test/versionbench --versions "1,$version_count" --keys "100,$key_count" ${FLAGS:-} \
   --endpoint "$(seq -s, -f 'http://127.0.0.1:%.0f' "$base_port" 2 $((base_port + 2 * server_count - 2)))"
-if [[ $product == skerry ]]; then
+if [[ $product == skerry && ${FLAGS:-} != *--object-lock* ]]; then
   time_after_load=$(date -u +%FT%T.%3NZ)
   measure_restore "adding markers" "$time_before_load"
   measure_restore "adding versions" "$time_after_load"

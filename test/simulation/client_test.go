@@ -51,6 +51,8 @@ type workload struct {
 	activeBurstClients atomic.Int32
 	// hasChangedMode is set from the first request that may enable versioning.
 	hasChangedMode atomic.Bool
+	// hasLock is set once a request that enables object lock has been acknowledged.
+	hasLock atomic.Bool
 	// latestKey is the key of the latest write to start or be acknowledged.
 	latestKey atomic.Pointer[objectKey]
 	// reservedKey, if set, is a key that only a schedule may use, so that no overwrite conceals its result.
@@ -118,6 +120,9 @@ func (w *workload) startClients() {
 	if w.plan.versions != nil {
 		w.clients.Go(w.newClient().changeModes)
 	}
+	if w.plan.locks != nil {
+		w.clients.Go(w.newClient().changeLock)
+	}
 	for range w.plan.clientCount {
 		w.clients.Go(w.newClient().sendRequests)
 	}
@@ -143,6 +148,9 @@ func (w *workload) startBurst(key objectKey, delay time.Duration, hasWrites bool
 		}
 		if w.plan.versions != nil && hasWrites {
 			requests = append(requests, c.putObject, c.removeVersion, c.removeVersion)
+		}
+		if w.plan.locks != nil && hasWrites {
+			requests = append(requests, c.protectVersion, c.protectVersion, c.removeVersion)
 		}
 		w.clients.Go(func() {
 			clock.Sleep(w.lifetime, delay)
@@ -197,6 +205,8 @@ func (c *client) sendRequests() {
 		}
 		switch reserved := c.reservedKey.Load(); {
 		case reserved != nil && *reserved == key:
+		case c.plan.locks != nil && c.random.drawBool(0.2):
+			c.protectVersion(key)
 		case c.plan.versions != nil && c.random.drawBool(0.5):
 			c.sendVersionRequest(key)
 		default:
@@ -237,6 +247,8 @@ func classifyError(err error) outcome {
 		return noSuchKey
 	case errors.Is(err, s3error.ErrNoSuchBucket):
 		return noSuchBucket
+	case errors.Is(err, s3error.ErrObjectLocked):
+		return locked
 	case apierror.ClassifyError(err).Status < http.StatusInternalServerError, isInsufficientStorage(err):
 		return notApplied
 	case errors.Is(err, errNoServer), errors.Is(err, record.ErrOverloaded), errors.Is(err, record.ErrTooLate), errors.Is(err, extent.ErrNotDurable):

@@ -48,6 +48,10 @@ const (
 	removeVersions operationKind = "removeVersions"
 	tagVersion     operationKind = "tagVersion"
 	setVersioning  operationKind = "setVersioning"
+
+	setLock      operationKind = "setLock"
+	setRetention operationKind = "setRetention"
+	setLegalHold operationKind = "setLegalHold"
 )
 
 type outcome string
@@ -57,6 +61,7 @@ const (
 	preconditionFailed outcome = "preconditionFailed"
 	noSuchKey          outcome = "noSuchKey"
 	noSuchBucket       outcome = "noSuchBucket"
+	locked             outcome = "locked"
 	notApplied         outcome = "notApplied"
 	unknown            outcome = "unknown"
 	appliedUnanswered  outcome = "appliedUnanswered" // inferred by the checker
@@ -96,6 +101,7 @@ type operation struct {
 	processingTime time.Duration
 	writeLimits    // set by the checker
 	versionFields
+	lockFields
 }
 
 func (op operation) isCompletion() bool { return op.uploadCreation != instant{} }
@@ -103,7 +109,7 @@ func (op operation) isCompletion() bool { return op.uploadCreation != instant{} 
 func (op operation) String() string {
 	return fmt.Sprintf("%s %v etag=%.8q ifMatch=%.8q ifAbsent=%t: %s, %s [%.6f, %.6f]",
 		op.kind, op.key, op.etag, op.ifMatch, op.ifAbsent, op.outcome, op.ending, op.call.elapsed.Seconds(), op.response.elapsed.Seconds()) +
-		op.formatVersions()
+		op.formatVersions() + op.formatLock()
 }
 
 type history struct {

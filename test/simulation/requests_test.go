@@ -91,13 +91,14 @@ func (c *client) putContent(key objectKey, size int) {
 
 func (c *client) storeObject(op operation, content []byte) {
 	key := op.key
-	op.hasBody = len(content) > 0
+	protection := c.drawProtection(key)
+	op.hasBody, op.protection = len(content) > 0, c.convertProtection(protection)
 	_ = c.sendMutation("PutObject", op, func(ctx context.Context, gateway *process) ([]string, error) {
 		body := newBody(content)
 		half := len(content) / 2
 		body.Reader = io.MultiReader(bytes.NewReader(content[:half]), findBodyGap(ctx), delayReader(c.bodyDelay), bytes.NewReader(content[half:]))
 		info, err := gateway.Objects.PutObject(ctx, object.PutRequest{
-			Bucket: key.getBucket(), Key: key.String(), Body: body, Condition: op.getCondition(),
+			Bucket: key.getBucket(), Key: key.String(), Body: body, Condition: op.getCondition(), Protection: protection,
 		})
 		return []string{info.VersionID}, err
 	})
@@ -292,8 +293,9 @@ func (c *client) uploadParts(key objectKey) {
 	if !c.plan.hasExtents {
 		return
 	}
+	protection := c.drawProtection(key)
 	upload, err := callServer(c, "CreateUpload", func(ctx context.Context, gateway *process) (codec.Upload, error) {
-		return gateway.Uploads.CreateUpload(ctx, multipart.CreateUploadRequest{Bucket: key.getBucket(), Key: key.String()})
+		return gateway.Uploads.CreateUpload(ctx, multipart.CreateUploadRequest{Bucket: key.getBucket(), Key: key.String(), Protection: protection})
 	})
 	if err != nil {
 		return
@@ -332,7 +334,7 @@ func (c *client) uploadParts(key objectKey) {
 		return
 	}
 	op := c.newWrite(key, fmt.Sprintf("%x-%d", md5.Sum(sums), len(sizes)))
-	op.uploadCreation = uploadCreation
+	op.uploadCreation, op.protection = uploadCreation, c.convertProtection(protection)
 	c.setContent(op.etag, content)
 	c.completeUpload(op, request)
 }

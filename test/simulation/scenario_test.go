@@ -27,6 +27,7 @@ type scenario struct {
 	moves         *movePlan // nil if no slot moves
 	movesHardware bool
 	versions      *versionPlan // nil if no bucket has versions
+	locks         *lockPlan    // nil if no bucket has object lock
 
 	maxFsyncLatency    time.Duration
 	checkpointKeyCount int
@@ -107,7 +108,7 @@ func newScenario(seed uint64, random generator) *scenario {
 	}
 	if *forcedSchedule != "" {
 		plan.scheduleIndex = slices.IndexFunc(listSchedules(), func(s schedule) bool { return s.name == *forcedSchedule })
-		if plan.scheduleIndex < 0 && findForcedVersionSchedule() < 0 && (seed%firstVersionSeed < firstMoveSeed || findForcedMoveSchedule() < 0) {
+		if plan.scheduleIndex < 0 && findForcedVersionSchedule() < 0 && *forcedSchedule != lateReleaseSchedule && (seed%firstVersionSeed < firstMoveSeed || findForcedMoveSchedule() < 0) {
 			panic(fmt.Sprintf("unknown schedule=%q", *forcedSchedule))
 		}
 	}
@@ -139,6 +140,9 @@ func newScenario(seed uint64, random generator) *scenario {
 	}
 	if seed >= firstVersionSeed {
 		plan.addVersions(random)
+	}
+	if seed >= firstLockSeed {
+		plan.addLocks(random)
 	}
 	return plan
 }

@@ -43,6 +43,9 @@ func (in *injector) runSchedule() {
 	if in.plan.versions != nil && in.plan.versions.scheduleIndex >= 0 {
 		schedules, index = listVersionSchedules(), in.plan.versions.scheduleIndex
 	}
+	if in.plan.locks != nil && in.plan.locks.hasSchedule {
+		schedules, index = []schedule{{name: lateReleaseSchedule, run: (*injector).renewHoldBeforeLateRelease}}, 0
+	}
 	if index >= len(schedules) || in.hasViolation() || !in.waitForRecovery() {
 		return
 	}

@@ -38,6 +38,8 @@ func TestSimulationWithMoves(t *testing.T) { checkSeed(t, firstMoveSeed+5) }
 
 func TestSimulationWithVersions(t *testing.T) { checkSeed(t, firstVersionSeed) }
 
+func TestSimulationWithObjectLock(t *testing.T) { checkSeed(t, firstLockSeed) }
+
 func checkSeed(t *testing.T, seed uint64) {
 	random := newGenerator(seed)
 	plan, events, operations := newScenario(seed, random), &trace{counters: map[string]int{}}, &history{}
@@ -90,6 +92,10 @@ func runScenario(c *cluster, operations *history) {
 		c.logEvent("versions %+v", *c.plan.versions)
 		verifier.prepareVersions()
 		defer verifier.listFinalVersions()
+	}
+	if c.plan.locks != nil {
+		c.logEvent("locks %+v", *c.plan.locks)
+		verifier.prepareLock()
 	}
 	if c.plan.moves != nil {
 		c.logEvent("moves %+v", *c.plan.moves)

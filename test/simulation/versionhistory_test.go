@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"skerry/test/history/versions"
@@ -39,6 +40,16 @@ func (f versionFields) formatVersions() (text string) {
 // getTime keeps the order of instants that share a virtual time. It is late by one nanosecond for each earlier instant.
 func (i instant) getTime() time.Duration { return i.elapsed + time.Duration(i.sequence) }
 
+// newAssignment describes the change of a bucket's setting at index in the operations of group.
+func newAssignment[Value comparable](h *history, group, index int, value Value) versions.Assignment[Value] {
+	op := h.operations[group][index]
+	change := versions.Assignment[Value]{Value: value, Call: op.call.getTime(), Return: op.response.getTime(), IsAcknowledged: op.outcome == succeeded}
+	if op.outcome == unknown {
+		change.Return = h.computeWriteLimits(h.operations[group], index).deadline
+	}
+	return change
+}
+
 // checkVersions returns one violation per key whose history is wrong.
 func (h *history) checkVersions() (violations []string) {
 	if !h.isComplete {
@@ -52,11 +63,7 @@ func (h *history) checkVersions() (violations []string) {
 			if op.kind != setVersioning && op.kind != deleteBucket || op.outcome != succeeded && op.outcome != unknown {
 				continue
 			}
-			change := versions.ModeChange{Value: op.mode, Call: op.call.getTime(), Return: op.response.getTime(), IsAcknowledged: op.outcome == succeeded}
-			if op.outcome == unknown {
-				change.Return = h.computeWriteLimits(h.operations[group], index).deadline
-			}
-			bucket := op.key.getBucket()
+			change, bucket := newAssignment(h, group, index, op.mode), op.key.getBucket()
 			if op.kind == deleteBucket {
 				change.Value = versions.Off
 				bucketDeletions[bucket] = append(bucketDeletions[bucket], op)
@@ -64,9 +71,14 @@ func (h *history) checkVersions() (violations []string) {
 			modeChanges[bucket] = append(modeChanges[bucket], change)
 		}
 	}
+	lockedBucket, lock := objectKey{}.getBucket(), h.describeBucketLock()
+	var err error
+	if modeChanges[lockedBucket], err = lock.RestrictModes(modeChanges[lockedBucket]); err != nil {
+		violations = append(violations, err.Error())
+	}
 	for _, group := range groups {
 		for index, op := range h.operations[group] {
-			if op.kind == writeObject || op.kind == removeVersions || op.kind == tagVersion {
+			if slices.Contains([]operationKind{writeObject, removeVersions, tagVersion, setRetention, setLegalHold}, op.kind) {
 				op.writeLimits = h.computeWriteLimits(h.operations[group], index)
 				op.limitToBucket(bucketDeletions[op.key.getBucket()])
 			}
@@ -82,7 +94,11 @@ func (h *history) checkVersions() (violations []string) {
 					operations = append(operations, deletion.newEmptyListing())
 				}
 			}
-			if err := versions.Check(operations, modeChanges[key.getBucket()]); err != nil {
+			err := versions.Check(operations, modeChanges[key.getBucket()])
+			if err == nil && key.getBucket() == lockedBucket {
+				err = versions.CheckLocks(operations, lock)
+			}
+			if err != nil {
 				violations = append(violations, fmt.Sprintf("%v\n   in key=%v", err, key))
 			}
 		}
@@ -114,9 +130,10 @@ func (op operation) convertToVersions() (converted []versions.Operation) {
 	}
 	base := versions.Operation{
 		Version: versions.Version{ETag: op.etag}, Entries: op.entries, Tag: op.tag, IfMatch: op.ifMatch, IfAbsent: op.ifAbsent, KeepsCurrent: op.keepsCurrent,
+		Protection: op.protection, HasProtection: op.namesVersion, BypassesGovernance: op.bypassesGovernance,
 		Call: op.call.getTime(), Return: op.response.getTime(), Deadline: op.deadline, Finality: op.finalityTime,
 		Outcome: map[outcome]versions.Outcome{
-			succeeded: versions.Succeeded, noSuchKey: versions.NotFound, preconditionFailed: versions.PreconditionFailed, unknown: versions.Unknown,
+			succeeded: versions.Succeeded, noSuchKey: versions.NotFound, preconditionFailed: versions.PreconditionFailed, unknown: versions.Unknown, locked: versions.Locked,
 		}[op.outcome],
 	}
 	if len(op.versionIDs) > 0 {
@@ -124,7 +141,10 @@ func (op operation) convertToVersions() (converted []versions.Operation) {
 	}
 	addOperation := func(kind versions.Kind, id string) {
 		added := base
-		added.Kind, added.ID = kind, id
+		added.Kind, added.ID = kind, strings.TrimPrefix(id, lockedPrefix)
+		if added.ID != id {
+			added.Outcome = versions.Locked
+		}
 		converted = append(converted, added)
 	}
 	switch op.kind {
@@ -138,6 +158,10 @@ func (op operation) convertToVersions() (converted []versions.Operation) {
 		addOperation(versions.List, "")
 	case tagVersion:
 		addOperation(versions.SetTag, base.ID)
+	case setRetention:
+		addOperation(versions.SetRetention, base.ID)
+	case setLegalHold:
+		addOperation(versions.SetLegalHold, base.ID)
 	case removeVersions:
 		for _, id := range op.versionIDs {
 			addOperation(versions.Remove, id)

@@ -172,6 +172,9 @@ func (c *client) verifyUsage() {
 
 // verifyRemovalOfEverything requires that the removal of all versions leaves no row and no extent, and lets the buckets be deleted.
 func (in *injector) verifyRemovalOfEverything(verifier *client) {
+	if in.plan.locks != nil {
+		verifier.endProtections()
+	}
 	for _, key := range in.load.listKeys(temporaryGroup) {
 		verifier.removeListedVersions(key, 1)
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"skerry/internal/format/revisioned"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
@@ -96,7 +97,7 @@ func (c *client) recordRead(op operation, info codec.Info, err error) {
 	if len(info.Tags) > 0 {
 		op.tag = info.Tags[0].Value
 	}
-	op.namesVersion = true
+	op.namesVersion, op.protection = true, c.convertProtection(info.Protection)
 	c.recordOperation(op, err)
 }
 
@@ -131,8 +132,10 @@ func (c *client) removeVersion(key objectKey) { c.removeVersionByID(key, c.drawV
 
 func (c *client) removeVersionByID(key objectKey, id string) {
 	ids := []string{id}
-	_ = c.sendMutation("DeleteVersion", newRemoval(key, ids), func(ctx context.Context, gateway *process) ([]string, error) {
-		_, err := gateway.Objects.DeleteVersion(ctx, key.getBucket(), object.DeleteEntry{Key: key.String(), VersionID: id})
+	op := newRemoval(key, ids)
+	op.bypassesGovernance = c.drawBypass()
+	_ = c.sendMutation("DeleteVersion", op, func(ctx context.Context, gateway *process) ([]string, error) {
+		_, err := gateway.Objects.DeleteVersion(ctx, key.getBucket(), object.DeleteEntry{Key: key.String(), VersionID: id, BypassesGovernance: op.bypassesGovernance})
 		return ids, err
 	})
 }
@@ -158,16 +161,24 @@ func (c *client) removeListedVersions(key objectKey, probability float64) {
 		}
 	}
 	for ids := range slices.Chunk(selectedIDs, maxRemovalCount) {
-		_ = c.sendMutation("DeleteObjects", newRemoval(key, ids), func(ctx context.Context, gateway *process) ([]string, error) {
+		op := newRemoval(key, ids)
+		op.bypassesGovernance = c.drawBypass()
+		_ = c.sendMutation("DeleteObjects", op, func(ctx context.Context, gateway *process) ([]string, error) {
 			var entries []object.DeleteEntry
 			for _, id := range ids {
-				entries = append(entries, object.DeleteEntry{Key: key.String(), VersionID: id})
+				entries = append(entries, object.DeleteEntry{Key: key.String(), VersionID: id, BypassesGovernance: op.bypassesGovernance})
 			}
 			results, err := gateway.Objects.DeleteObjects(ctx, key.getBucket(), entries, runStepAtOnce)
+			reportedIDs := slices.Clone(ids)
+			for index, result := range results {
+				if classifyError(result) == locked {
+					reportedIDs[index], results[index] = lockedPrefix+ids[index], nil
+				}
+			}
 			if slices.ContainsFunc(results, func(result error) bool { return classifyError(result) != classifyError(results[0]) }) {
 				return nil, fmt.Errorf("the entries have different results: %v", results)
 			}
-			return ids, cmp.Or(append(results, err)...)
+			return reportedIDs, cmp.Or(append(results, err)...)
 		})
 	}
 }
@@ -194,7 +205,9 @@ func (c *client) expireVersions(key objectKey) {
 			return nil, errors.New("the write has applied, but does not say which versions it has removed")
 		}
 		for index, result := range outcomes {
-			if result != record.NotRemoved {
+			if result == record.RemovalRefused {
+				removedIDs = append(removedIDs, lockedPrefix+ids[index])
+			} else if result != record.NotRemoved {
 				removedIDs = append(removedIDs, ids[index])
 			}
 		}
@@ -223,13 +236,18 @@ func (c *client) copyVersion(key objectKey) {
 	}
 	op := operation{kind: writeObject, key: key, etag: source.ETag, versionFields: versionFields{sourceID: source.ID}}
 	usesRestore := source.ID != versions.NullID && c.random.drawBool(0.5)
+	var protection protocol.Protection
+	if !usesRestore {
+		protection = c.drawProtection(key)
+		op.protection = c.convertProtection(protection)
+	}
 	_ = c.sendMutation("CopyVersion", op, func(ctx context.Context, gateway *process) ([]string, error) {
 		var info codec.Info
 		var err error
 		if usesRestore {
 			info, err = gateway.Objects.RestoreVersion(ctx, key.getBucket(), key.String(), source.ID, revisioned.Revision{})
 		} else {
-			info, err = gateway.Objects.CopyObject(ctx, object.CopyRequest{Bucket: key.getBucket(), Key: key.String(), Source: object.CopySource{
+			info, err = gateway.Objects.CopyObject(ctx, object.CopyRequest{Bucket: key.getBucket(), Key: key.String(), Protection: protection, Source: object.CopySource{
 				Bucket: key.getBucket(), Key: key.String(), VersionID: source.ID, Condition: object.ReadCondition{IfMatch: source.ETag},
 			}})
 		}

@@ -26,13 +26,14 @@ const (
 )
 
 type command struct {
-	Endpoint  []string `required:"" placeholder:"URL" help:"S3 URLs. Loads use all of them, and measurements the first."`
-	AccessKey string   `required:"" env:"SKERRY_ACCESS_KEY"`
-	SecretKey string   `required:"" env:"SKERRY_SECRET_KEY"`
-	Versions  []int    `default:"1,1000000" help:"Versions of the key in each bucket versions-COUNT."`
-	Keys      []int    `default:"1000,100000" help:"Keys of two versions in each bucket keys-COUNT."`
-	Samples   int      `default:"100" help:"Requests of each measurement, one at a time."`
-	Clients   int      `default:"512" help:"Concurrent requests of a load."`
+	Endpoint   []string `required:"" placeholder:"URL" help:"S3 URLs. Loads use all of them, and measurements the first."`
+	AccessKey  string   `required:"" env:"SKERRY_ACCESS_KEY"`
+	SecretKey  string   `required:"" env:"SKERRY_SECRET_KEY"`
+	Versions   []int    `default:"1,1000000" help:"Versions of the key in each bucket versions-COUNT."`
+	Keys       []int    `default:"1000,100000" help:"Keys of two versions in each bucket keys-COUNT."`
+	Samples    int      `default:"100" help:"Requests of each measurement, one at a time."`
+	ObjectLock bool     `help:"Give the buckets object lock with a default retention, and time its operations instead."`
+	Clients    int      `default:"512" help:"Concurrent requests of a load."`
 
 	clients []*s3.Client
 }
@@ -43,6 +44,8 @@ type bucket struct {
 	oldestVersionID *string
 	// addedVersionIDs has the versions that the measurements have added and not removed, oldest first.
 	addedVersionIDs []*string
+	// changeCount makes each default retention and each extension differ from the previous one.
+	changeCount int32
 }
 
 type operation struct {
@@ -86,8 +89,10 @@ func (c *command) run(ctx context.Context) error {
 
 func (c *command) loadBucket(ctx context.Context, name string, writeCount int, formatKey func(index int) string) (*bucket, error) {
 	b, client, started := &bucket{name: name, key: formatKey(0)}, c.clients[0], time.Now()
-	_, err := client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: &name})
-	if err == nil {
+	_, err := client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: &name, ObjectLockEnabledForBucket: &c.ObjectLock})
+	if err == nil && c.ObjectLock {
+		err = b.setDefaultRetention(ctx, client)
+	} else if err == nil {
 		configuration := &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled}
 		_, err = client.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{Bucket: &name, VersioningConfiguration: configuration})
 	}
@@ -128,6 +133,9 @@ func putVersion(ctx context.Context, client *s3.Client, bucketName, key string, 
 // Each round of the operations returns the key to its initial versions.
 func (c *command) measureOperations(ctx context.Context, buckets []*bucket) error {
 	operations := listOperations()
+	if c.ObjectLock {
+		operations = listLockOperations()
+	}
 	latencies := map[[2]string][]time.Duration{}
 	for range c.Samples {
 		for _, b := range buckets {
@@ -158,11 +166,7 @@ func (c *command) measureOperations(ctx context.Context, buckets []*bucket) erro
 func listOperations() []operation {
 	return []operation{
 		{"GET", func(ctx context.Context, client *s3.Client, b *bucket) error { return b.readVersion(ctx, client, nil) }},
-		{"PUT", func(ctx context.Context, client *s3.Client, b *bucket) error {
-			versionID, err := putVersion(ctx, client, b.name, b.key, -1)
-			b.addedVersionIDs = append(b.addedVersionIDs, versionID)
-			return err
-		}},
+		{"PUT", func(ctx context.Context, client *s3.Client, b *bucket) error { return b.addVersion(ctx, client) }},
 		{"LIST", func(ctx context.Context, client *s3.Client, b *bucket) error {
 			_, err := client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &b.name, MaxKeys: aws.Int32(pageSize)})
 			return err
@@ -188,6 +192,12 @@ func listOperations() []operation {
 			return b.removeAddedVersion(ctx, client)
 		}},
 	}
+}
+
+func (b *bucket) addVersion(ctx context.Context, client *s3.Client) error {
+	versionID, err := putVersion(ctx, client, b.name, b.key, -1)
+	b.addedVersionIDs = append(b.addedVersionIDs, versionID)
+	return err
 }
 
 func (b *bucket) readVersion(ctx context.Context, client *s3.Client, versionID *string) error {

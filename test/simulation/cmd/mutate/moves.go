@@ -17,7 +17,11 @@ func listAllMutations() []mutation {
 		m.firstSeed += firstVersionSeed
 		all = append(all, m)
 	}
-	return all
+	for _, m := range simulatedLockMutations {
+		m.firstSeed += firstLockSeed
+		all = append(all, m)
+	}
+	return append(all, directedLockMutations...)
 }
 
 // moveMutations remove the rules of slot moves, handovers and hardware moves. ../../README.md states each rule.
