@@ -18,8 +18,8 @@ var simulatedLockMutations = []mutation{
 		replacement: "return nil", violations: "locks|versions",
 	},
 	{
-		name: "protection-of-new-versions", directory: "object/reference", function: "WriteObject",
-		original: "versioning, target.Protection", replacement: "versioning, protocol.Protection{}", violations: "locks",
+		name: "protection-of-new-versions", directory: "object", function: "PutObject",
+		original: "ctx = s.records.BeginRequest(ctx)", replacement: "ctx = s.records.BeginRequest(ctx); target.Protection = PutRequest{}.Protection", violations: "locks",
 	},
 	{
 		name: "removal-of-locked-versions", directory: "kv/record", function: "checkRemoval",
