@@ -7,6 +7,7 @@ The first line of an entry says whether its decision is current, superseded or r
 ## Locks and records
 
 - [Many clients that update one key conditionally](conditional-updates.md)
+- [Where object lock is enforced](protection-at-the-holder.md)
 - [Loads, hedges and the size of the holder's cache](holder-loads.md)
 - [Combining a hot key's requests](hot-key-combining.md)
 - [Inline objects: shard count, size limit and device operations](inline-shards.md)
