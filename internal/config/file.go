@@ -91,6 +91,7 @@ type Heal struct {
 	GarbageGrace time.Duration `yaml:"garbage_grace,omitempty"`
 	UploadExpiry time.Duration `yaml:"upload_expiry,omitempty"`
 	TombstoneAge time.Duration `yaml:"tombstone_age,omitempty"`
+	ErasureLimit time.Duration `yaml:"erasure_limit,omitempty"`
 }
 
 // Layout describes the initial layout, from which all later ones derive. It must not change

@@ -179,7 +179,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 			Self: options.Self, FS: cmp.Or(options.Store.FS, vfs.Default), Disks: n.Disks, LayoutRecord: n.LayoutRecord, Pacer: n.Pacer,
 			Fingerprint: fingerprint, Logger: options.Logger,
 		},
-		Layout: n.Layout, LayoutRecord: n.LayoutRecord, ListMoves: n.Mover.ListProgress, ReadAccounts: n.Mover.ReadAccounts,
+		Layout: n.Layout, LayoutRecord: n.LayoutRecord, ListMoves: n.Mover.ListProgress, ReadAccounts: n.Mover.ReadAccounts, Gate: n.Gate,
 		Config: cluster, Version: options.Version, Transport: n.Transport, Disks: n.Disks, Replicas: n.Replicas,
 		Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, References: n.References, Uploads: n.Uploads,
 		Objects: n.Objects, Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
@@ -253,6 +253,7 @@ func (n *Node) createServices(cluster *config.Config, catchUpLimits catchup.Limi
 	healSettings := heal.Settings{
 		SweepCycle: cluster.Heal.SweepCycle, GarbageGrace: cluster.Heal.GarbageGrace,
 		UploadExpiry: cluster.Heal.UploadExpiry, TombstoneAge: cluster.Heal.TombstoneAge,
+		ErasureLimit: cluster.Heal.ErasureLimit,
 	}.ApplyDefaults()
 	n.Records = kv.NewStore(kv.Options{
 		Transport: n.Transport, Locks: n.Locks, Replicas: n.Replicas, CacheBytes: int64(cluster.Memory.ObjectCache),

@@ -1,8 +1,8 @@
 # A deleted small object stays in the log
 
-Status: current. Open.
+Status: current. Fixed by dirty segments, below.
 
-**Found by** a model's review of the documented limits (`deleted-small-object-stays-on-disk`). No request can read it, and the manual promises no time limit.
+**Found by** a model's review of the documented limits (`deleted-small-object-stays-on-disk`). No request can read it, and the manual promised no time limit.
 
 **Cause.** A segment is compacted for its amount of garbage, not for the age of that garbage.
 
@@ -17,3 +17,26 @@ and remembered the clean ones in memory. It needed about 70 lines and no format 
 - One cycle over a log of 1 TB takes 44 days, so it gives no useful bound on a large disk.
 
 It changes the background I/O of every disk, and we had no time to run all fault and load tests with it. Recording in the index which segments hold deleted shards would avoid the reads.
+
+## Dirty segments
+
+Each checkpoint now keeps, for each segment, the shard bytes that were appended less those that the index references, and the time at which that became positive.
+The segment's garbage could not serve: marks and padding make it positive for every segment. The count is exact and needs no read, because a checkpoint already reads each row that it replaces.
+A segment is compacted 20 to 25 days after that time, so there is no pass and no cursor to lose.
+
+| Design, with 50 million objects of 15 KiB in a log of 240 GB [calculated] | No deletions | One deletion, then the command | Deletions in every segment |
+|---|--:|--:|--:|
+| Rewrite every segment of a certain age | 240 GB a cycle | 240 GB | 240 GB a cycle |
+| The cyclic pass above | Reads 240 GB a cycle | Reads 240 GB, writes 256 MiB | 240 GB a cycle |
+| Dirty segments | Nothing | 256 MiB | 240 GB a cycle |
+
+The last column is the price of the bound, whatever the design: 900 segments get a deletion within 20 days at 0.003 deletions a second. With a mean cycle of 22.5 days it is 125 KB/s of reads and of writes,
+0.2% of a hard disk's time at 150 MB/s, and 26 index rows a second. A log that also holds 1 TB of small extent shards costs five times that. Ordinary compaction does a part of this work anyway.
+
+**What else keeps content.** A disk that has lost the commit mark of a deletion keeps the previous revision as live, until the sweep comes by after up to 14 days. With the 25 days
+that exceeds the limit, so a search of the local index every 2 days replaces that wait.
+
+**The command** is the only coordinator of its phases, and the servers forget it after a minute without a poll. Storing the request on each disk, like a sweep's, would not give the barriers:
+one disk collects an extent for its whole set, and the others must not compact their logs before that. After a restart, the next poll repeats the phase, and skips the segments that are clean by then.
+
+**Not covered.** Names and metadata are also in the index, whose tables Pebble rewrites on its own schedule. Bounding that needs a rewrite of the whole index in each cycle.

@@ -89,6 +89,7 @@ func (s *CommandServer) RegisterRoutes(routes *http.ServeMux) {
 	handleCommand(api, "disk/declare-lost", s.DeclareLost)
 	handleCommand(api, "heal/throttle", s.SetThrottle)
 	handleCommand(api, "heal/sweep", s.StartSweep)
+	handleCommand(api, "heal/compact", s.AdvanceErasure)
 	handleCommand(api, "keys/create", s.CreateKey)
 	handleCommand(api, "keys/revoke", s.RevokeKey)
 	handleCommand(api, "keys/reset", s.ResetKeys)

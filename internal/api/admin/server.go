@@ -19,6 +19,7 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/config"
 	extentclient "skerry/internal/extent/client"
+	"skerry/internal/format"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv"
@@ -66,6 +67,7 @@ type Options struct {
 	Pacer        *pace.Pacer
 	Traffic      *traffic.History
 	Upgrade      *upgrade.VersionTracker
+	Gate         *format.Gate
 	CopySource   *diskcopy.Source
 	Quotas       *quota.Enforcer
 	Expiry       *expiry.Scheduler
@@ -130,6 +132,7 @@ func NewCommandServer(options Options) *CommandServer {
 	handleMethod(s, rpc.DeclareLost, s.recordLostDisk)
 	handleMethod(s, rpc.SetThrottle, s.setLocalThrottle)
 	handleMethod(s, rpc.StartSweep, s.startLocalSweep)
+	handleMethod(s, rpc.AdvanceErasure, s.advanceLocalErasure)
 	handleMethod(s, rpc.ListTraffic, s.listLocalTraffic)
 	handleMethod(s, rpc.FindLaggingPeers, s.findLaggingPeers)
 	handleMethod(s, rpc.GetOverview, s.reportOverview)

@@ -171,6 +171,7 @@ func (s *CommandServer) describeDisk(local localdisk.Status) health.DiskStatus {
 	}
 	stats := local.Store.Stats()
 	status.Capacity = health.Capacity{CapacityBytes: stats.CapacityBytes, UsedBytes: stats.UsedBytes, FreeBytes: stats.FreeBytes}
+	status.StoredBytes, status.DeadLogBytes = stats.AccountedBytes, stats.DeadShardBytes
 	status.FlashFull = stats.IsFlashFull
 	status.RecordCount, status.CorruptCount = stats.RecordCount, stats.CorruptCount
 	status.Reads, status.IndexReads, status.ReadBytes = stats.Reads, stats.IndexReads, stats.ReadBytes

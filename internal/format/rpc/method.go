@@ -100,6 +100,7 @@ const (
 	ReadUsage        Method = 111
 	RefreshQuotas    Method = 112
 	GetOverview      Method = 113
+	AdvanceErasure   Method = 114
 
 	ReplaceDirectory   Method = 119
 	CountAvailableSets Method = 120

@@ -198,17 +198,21 @@ func (f *Finder) listShardPage(startParent string, pageSize int) (shards ownedSh
 // findGarbage returns those of shards that no local record references and that
 // this disk, of all that hold the extent, collects.
 func (f *Finder) findGarbage(ctx context.Context, shards ownedShards) []*candidate {
+	f.keepUnreferenced(ctx, shards)
+	return f.selectCandidates(ctx, shards)
+}
+
+// keepUnreferenced deletes from shards those that a local record references.
+func (f *Finder) keepUnreferenced(ctx context.Context, shards ownedShards) {
 	for objectNames := range slices.Chunk(slices.Sorted(maps.Keys(shards)), local.ExtentMapBatchSize) {
 		for index, extentMap := range f.ReadExtentMaps(ctx, objectNames) {
 			f.removeReferenced(ctx, objectNames[index], extentMap, shards[objectNames[index]])
 		}
 	}
-	return f.selectCandidates(ctx, shards)
 }
 
-// selectCandidates returns those of shards that this disk, of all that hold the extent, collects.
-func (f *Finder) selectCandidates(ctx context.Context, shards ownedShards) (garbage []*candidate) {
-	var unreferenced []*candidate
+// newCandidates returns a candidate for each of shards that the disk holds and the collector lacks.
+func (f *Finder) newCandidates(shards ownedShards) (unreferenced []*candidate) {
 	for objectName, parents := range shards {
 		for id := range parents {
 			if f.collector.isPending(id) {
@@ -220,6 +224,12 @@ func (f *Finder) selectCandidates(ctx context.Context, shards ownedShards) (garb
 			}
 		}
 	}
+	return unreferenced
+}
+
+// selectCandidates returns those of shards that this disk, of all that hold the extent, collects.
+func (f *Finder) selectCandidates(ctx context.Context, shards ownedShards) (garbage []*candidate) {
+	unreferenced := f.newCandidates(shards)
 	// Placeholders count, or a disk that holds one would elect itself in addition to the first disk with a shard.
 	holders := f.Extents.LocateEntries(ctx, f.Set.Index, listIDs(unreferenced))
 	for index, c := range unreferenced {

@@ -9,6 +9,7 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/base/fair"
 	"skerry/internal/base/worker"
+	"skerry/internal/maintenance/erase"
 	"skerry/internal/maintenance/gc"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/maintenance/repair"
@@ -28,6 +29,7 @@ type healer struct {
 	sweeper   *sweep.Sweeper
 	collector *gc.Collector
 	expirer   *gc.Expirer
+	eraser    *erase.Eraser
 
 	// failures belong to the tasks that find or repair damage. The others affect only free space.
 	failures []*worker.Failure
@@ -55,6 +57,7 @@ func startHealer(d *local.Disk, settings Settings, requests *sweep.Requests) *he
 		sweeper:   sweep.NewSweeper(repairer, settings.SweepCycle, requests),
 		collector: collector,
 		expirer:   &gc.Expirer{Disk: d, UploadExpiry: settings.UploadExpiry, TombstoneAge: settings.TombstoneAge},
+		eraser:    erase.New(repairer, finder, settings.ErasureLimit),
 		progress:  progressTracker{doneCost: stored.GetDoneCost()},
 		isRebuild: stored.IsRebuild,
 		cancel:    cancel,
@@ -76,6 +79,9 @@ func startHealer(d *local.Disk, settings Settings, requests *sweep.Requests) *he
 		{Name: "transcoding", Step: transcode.New(d, transcodePolicy).RunStep},
 		{Name: "upload expiry", Owner: fair.Expiry, Step: h.expirer.RunExpiryStep},
 		{Name: "tombstone purge", Owner: fair.Purge, Step: h.expirer.RunPurgeStep},
+		{Name: "erasure of log segments", Owner: fair.System, Step: h.eraser.RunLogStep},
+		{Name: "search for superseded revisions", Owner: fair.Collection, Step: h.eraser.RunRecordStep},
+		{Name: "requested erasure", Step: h.eraser.ServeRequests},
 		{Name: "state of the set", Step: d.RunSetStateStep},
 		{Name: "progress measurement", Step: h.runProgressStep},
 	} {

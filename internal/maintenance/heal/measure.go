@@ -174,6 +174,7 @@ func (h *healer) getStatus() Status {
 		RemovedExtents:   h.collector.CountRemoved(),
 		ExpiredUploads:   h.expirer.ExpiredUploads.Load(),
 		PurgedTombstones: h.expirer.PurgedTombstones.Load(),
+		DeadAge:          h.eraser.GetDeadAge(),
 	}
 	status.UnrepairableCount, status.Unrepairable = h.listUnrepairable()
 	return status

@@ -64,4 +64,6 @@ type SpaceStatus struct {
 	RemovedExtents   uint64 `json:"removed_extents"`
 	ExpiredUploads   uint64 `json:"expired_uploads"`
 	PurgedTombstones uint64 `json:"purged_tombstones"`
+	// DeadAge is the longest time for which a log segment has held deleted content.
+	DeadAge time.Duration `json:"dead_age_ns,omitempty"`
 }

@@ -171,17 +171,23 @@ func (r *Repairer) findParent(ctx context.Context, id disk.ExtentID) ([]byte, er
 	return r.Reconstructor.FetchParent(ctx, r.Set.Index, id)
 }
 
-// IsAbandoned reports whether the newest of revisions is unmarked or has entries, and its writer has stopped.
-// A wrong clock only causes or postpones a recovery, which is safe at any time.
-func IsAbandoned(revisions []revisioned.Record) bool {
+// IsUnsettled reports whether the newest of revisions is unmarked or has entries.
+func IsUnsettled(revisions []revisioned.Record) bool {
 	if len(revisions) == 0 || revisions[len(revisions)-1].Flags&(revisioned.Marked|revisioned.Versioned) == revisioned.Marked {
 		return false
 	}
 	newest := revisions[len(revisions)-1]
-	value, err := record.ParseValue(newest)
-	if newest.Flags&revisioned.Marked != 0 && len(value.Head.GetEntries()) == 0 {
+	value, _ := record.ParseValue(newest) // An undecodable head has no entries.
+	return newest.Flags&revisioned.Marked == 0 || len(value.Head.GetEntries()) > 0
+}
+
+// IsAbandoned reports whether revisions are unsettled, and their writer has stopped.
+// A wrong clock only causes or postpones a recovery, which is safe at any time.
+func IsAbandoned(revisions []revisioned.Record) bool {
+	if !IsUnsettled(revisions) {
 		return false
 	}
+	value, err := record.ParseValue(revisions[len(revisions)-1])
 	return err != nil || time.Since(value.ModTime).Abs() > maxWriteDuration
 }
 

@@ -18,6 +18,8 @@ func (s *Store) Stats() Stats {
 		UsedBytes:         uint64(s.Log.GetSize()) + usage.ExtentFileBytes + usage.IndexBytes,
 		RecordCount:       usage.RecordCount,
 		ExtentBytes:       usage.ExtentBytes,
+		AccountedBytes:    usage.AccountedBytes,
+		DeadShardBytes:    usage.DeadShardBytes,
 		IndexBytes:        usage.IndexBytes,
 		IndexMemoryBytes:  usage.IndexMemoryBytes,
 		IndexEvictedBytes: usage.IndexEvictedBytes,

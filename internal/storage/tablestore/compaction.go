@@ -53,6 +53,9 @@ func (s *Store) runCompactor() {
 		select {
 		case <-s.device.Stopped:
 			return
+		case request := <-s.erasureRequests:
+			request.result <- c.eraseSegment(request.segmentStart)
+			continue
 		case <-s.compactionSignal:
 		}
 		if s.device.LacksDescriptors.Load() {
