@@ -90,22 +90,18 @@ func TestObjectLockAndSuspensionExcludeEachOther(t *testing.T) {
 	})
 }
 
-func TestNoNullVersionIsProtectedWhileASetIsSuspended(t *testing.T) {
+func TestNoLockIsStoredWhileASetIsSuspended(t *testing.T) {
 	testobject.Run(t, func(f *testobject.Fixture) {
-		buckets, layout := f.Writer.Buckets, f.Writer.Layout.Current()
-		mainSet, keysBySet := layout.LocateSet(testobject.Bucket, ""), map[int]string{}
-		for number := range 100 {
-			keysBySet[layout.LocateSet(testobject.Bucket, strconv.Itoa(number))] = strconv.Itoa(number)
-		}
+		buckets := f.Writer.Buckets
 		require.NoError(f, buckets.SetVersioning(f.Ctx, testobject.Bucket, protocol.VersioningSuspended))
-		attach := f.Cluster.DetachSet(1 - mainSet)
+		attach := f.Cluster.DetachSet(1 - f.Writer.Layout.Current().LocateSet(testobject.Bucket, ""))
 		require.Error(f, buckets.SetVersioning(f.Ctx, testobject.Bucket, protocol.VersioningEnabled))
 		require.Error(f, buckets.SetObjectLock(f.Ctx, testobject.Bucket, enabledLock))
 		attach()
-		// A server that learns of the lock here would apply it in the other set too, where a write still replaces the null version.
-		require.ErrorIs(f, buckets.RequireObjectLock(f.Ctx, testobject.Bucket, keysBySet[mainSet]), s3error.ErrInvalidRequest)
-
+		// A server that has learned of the lock would apply it in the other set too, where a write can still replace the null version.
+		lock, err := buckets.GetObjectLock(f.Ctx, testobject.Bucket)
+		require.NoError(f, err)
+		require.False(f, lock.IsEnabled, "the lock was stored before every set had enabled versioning")
 		require.NoError(f, buckets.SetObjectLock(f.Ctx, testobject.Bucket, enabledLock))
-		require.NoError(f, buckets.RequireObjectLock(f.Ctx, testobject.Bucket, keysBySet[1-mainSet]))
 	})
 }

@@ -35,7 +35,7 @@ var simulatedLockMutations = []mutation{
 var directedLockMutations = []mutation{
 	{
 		name: "settled-versioning-before-lock", directory: "object/bucket", function: "changeObjectLock",
-		original: "bucket.IsVersioningPending &&", replacement: "false &&", test: "object:TestNoNullVersionIsProtectedWhileASetIsSuspended",
+		original: "bucket.IsVersioningPending &&", replacement: "false &&", test: "object:TestNoLockIsStoredWhileASetIsSuspended",
 	},
 	{
 		name: "enabled-versioning-before-lock", directory: "object/bucket", function: "changeObjectLock",
