@@ -57,7 +57,7 @@ func (s *Store) writeDeletion(ctx context.Context, write *client.ClientWrite, bu
 		attempt := deletion
 		attempt.Versioning, attempt.Result = versioning, &result
 		attempt.SkipsAbsentKey = attempt.SkipsAbsentKey && !versioning.KeepsVersions()
-		_, err := write.Write(ctx, s.LocateObject(bucket, key), attempt)
+		_, err := s.outbox.NewWriter(write, 0).Write(ctx, s.LocateObject(bucket, key), attempt)
 		return err
 	})
 	return Deletion{VersionID: result.Version.FormatID(), IsDeleteMarker: result.Version.IsDeleteMarker}, err

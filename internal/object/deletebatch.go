@@ -79,9 +79,9 @@ func (d *batchDeletion) deleteBundle(ctx context.Context, set int, indexes []int
 		}
 	}
 	var results []client.BundleResult
-	if len(bundled) == 0 || d.runStep(ctx, set, len(bundled), func(ctx context.Context) error {
-		results = d.store.records.WriteBundle(ctx, writes, record.Write{Delete: true, Versioning: versioning})
-		return nil
+	if len(bundled) == 0 || d.runStep(ctx, set, len(bundled), func(ctx context.Context) (err error) {
+		results, err = d.store.outbox.WriteBundle(ctx, d.bucket, writes, record.Write{Delete: true, Versioning: versioning})
+		return err
 	}) != nil {
 		return append(remaining, d.deleteSmallBundles(ctx, set, bundled)...)
 	}

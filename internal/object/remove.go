@@ -25,7 +25,7 @@ func (s *Store) writeRemovals(ctx context.Context, write *client.ClientWrite, bu
 	removal.Result = &record.Result{Outcomes: make([]record.RemovalOutcome, len(removal.Removals))}
 	recordKey := s.LocateObject(bucket, key)
 	err := s.buckets.RunInScope(ctx, bucket, key, func() error {
-		_, err := write.Write(ctx, recordKey, removal)
+		_, err := s.outbox.NewWriter(write, 0).Write(ctx, recordKey, removal)
 		return err
 	})
 	if recordio.IsConditionFailure(err) {

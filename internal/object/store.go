@@ -16,6 +16,7 @@ import (
 	"skerry/internal/kv/record"
 	"skerry/internal/object/bucket"
 	"skerry/internal/object/codec"
+	"skerry/internal/object/outbox"
 	"skerry/internal/object/reference"
 )
 
@@ -26,6 +27,7 @@ type Options struct {
 	Extents *extentclient.Client
 	Buckets *bucket.Catalog
 	Writer  *reference.Writer
+	Outbox  *outbox.Outbox
 	// InitialFormatVersion is the format version with which the cluster was created.
 	InitialFormatVersion format.Version
 	// CacheBytes bounds the cached prefixes of popular objects.
@@ -42,6 +44,7 @@ type Store struct {
 	extents    *extentclient.Client
 	buckets    *bucket.Catalog
 	writer     *reference.Writer
+	outbox     *outbox.Outbox
 	hot        *hotKeys
 	admitWrite func(ctx context.Context, bucket string, size int64) (confirmWrite func(context.Context) error, endWrite func(), err error)
 
@@ -52,7 +55,7 @@ type Store struct {
 // NewStore returns a Store that is safe for concurrent use.
 func NewStore(options Options) *Store {
 	return &Store{
-		layout: options.Layout, records: options.Records, extents: options.Extents,
+		layout: options.Layout, records: options.Records, extents: options.Extents, outbox: options.Outbox,
 		buckets: options.Buckets, writer: options.Writer, admitWrite: options.AdmitWrite, hot: newHotKeys(options.CacheBytes),
 		initialFormatVersion: options.InitialFormatVersion, createdAt: time.Now(),
 	}

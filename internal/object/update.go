@@ -122,7 +122,8 @@ func (s *Store) RestoreAbsence(ctx context.Context, bucketName, key string, ifRe
 		if err := bucket.RequireEnabled(versioning); err != nil {
 			return err
 		}
-		_, err := write.Write(ctx, s.LocateObject(bucketName, key), record.Write{Delete: true, Versioning: versioning, Condition: record.Condition{IfRevision: ifRevision}})
+		marker := record.Write{Delete: true, Versioning: versioning, Condition: record.Condition{IfRevision: ifRevision}, Result: &record.Result{}}
+		_, err := s.outbox.NewWriter(write, 0).Write(ctx, s.LocateObject(bucketName, key), marker)
 		return err
 	})
 	return s.buckets.TranslateObjectError(ctx, bucketName, write.Key.Set, err)

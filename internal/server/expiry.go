@@ -12,6 +12,7 @@ import (
 	"skerry/internal/object"
 	"skerry/internal/object/access"
 	"skerry/internal/object/access/policy"
+	"skerry/internal/object/event"
 	"skerry/internal/object/lifecycle"
 )
 
@@ -51,7 +52,7 @@ func (n *Node) checkRuleAuthor(ctx context.Context, authorID, bucketName string,
 }
 
 func (p observedPass) ExpirePage(ctx context.Context) error {
-	_, err := p.LifecyclePass.ExpirePage(ctx)
+	_, err := p.LifecyclePass.ExpirePage(event.WithOrigin(ctx, event.Task{Type: event.Expire, Principal: "skerry:lifecycle"}))
 	return err
 }
 

@@ -47,6 +47,7 @@ import (
 	"skerry/internal/object/bucketconfig"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/multipart"
+	"skerry/internal/object/outbox"
 	"skerry/internal/object/reference"
 	"skerry/internal/storage/blockingfs"
 	"skerry/internal/storage/disk"
@@ -72,6 +73,9 @@ type NodeOptions struct {
 	Listener      net.Listener
 	Dial          func(ctx context.Context, address string) (net.Conn, error)
 	ReadWallClock func() time.Time
+
+	// DialWebhook is outbox.Options.Dial.
+	DialWebhook func(ctx context.Context, address string) (net.Conn, error)
 
 	// Store and IsMountRoot are as in localdisk.Options.
 	Store       disk.Options
@@ -106,6 +110,7 @@ type Node struct {
 	References    *reference.Tracker
 	Objects       *object.Store
 	Uploads       *multipart.Coordinator
+	Outbox        *outbox.Outbox
 	Keys          *access.KeyStore
 	Pacer         *pace.Pacer
 	Healer        *heal.Supervisor
@@ -155,7 +160,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	}
 	n.Layout.AddPreparer(n.Transport.SetLayout)
 	n.Upgrade.InformPeers = n.Transport.InformPeers
-	if err := n.createServices(cluster, options.CatchUpLimits, options.Logger); err != nil {
+	if err := n.createServices(options); err != nil {
 		n.Transport.Close()
 		return nil, err
 	}
@@ -183,7 +188,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 		Config: cluster, Version: options.Version, Transport: n.Transport, Disks: n.Disks, Replicas: n.Replicas,
 		Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, References: n.References, Uploads: n.Uploads,
 		Objects: n.Objects, Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
-		Traffic: n.Traffic, Upgrade: n.Upgrade, Quotas: n.Quotas, Expiry: n.Expiry, Logger: options.Logger,
+		Traffic: n.Traffic, Upgrade: n.Upgrade, Quotas: n.Quotas, Expiry: n.Expiry, Outbox: n.Outbox, Logger: options.Logger,
 	})
 	n.Audit = newAuditLog(options)
 	if options.BeforeStart != nil {
@@ -205,6 +210,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 		ListDisks: n.Disks.ListDisks, Logger: options.Logger,
 	})
 	n.Expiry.Start()
+	n.Outbox.Start()
 	return n, nil
 }
 
@@ -238,7 +244,8 @@ func (n *Node) getDiskCondition(set int) quorum.DiskCondition {
 	}
 }
 
-func (n *Node) createServices(cluster *config.Config, catchUpLimits catchup.Limits, logger *slog.Logger) (err error) {
+func (n *Node) createServices(options NodeOptions) (err error) {
+	cluster, logger := options.Config, options.Logger
 	n.Locks = lock.NewManager(n.Transport, n.Layout, logger)
 	n.Locks.ObserveRefresh = n.Metrics.ObserveRefresh
 	n.Sets = quorum.NewSets(n.Transport, n.Layout)
@@ -248,7 +255,7 @@ func (n *Node) createServices(cluster *config.Config, catchUpLimits catchup.Limi
 			n.Disks.WaitForStoredEpoch(ctx, epoch, timeout)
 		},
 
-		Transport: n.Transport, Sets: n.Sets, Locks: n.Locks, Pacer: n.Pacer, Logger: logger, CatchUpLimits: catchUpLimits,
+		Transport: n.Transport, Sets: n.Sets, Locks: n.Locks, Pacer: n.Pacer, Logger: logger, CatchUpLimits: options.CatchUpLimits,
 	})
 	healSettings := heal.Settings{
 		SweepCycle: cluster.Heal.SweepCycle, GarbageGrace: cluster.Heal.GarbageGrace,
@@ -276,6 +283,7 @@ func (n *Node) createServices(cluster *config.Config, catchUpLimits catchup.Limi
 		return err
 	}
 	n.createExtentServices(cluster.Memory, logger)
+	n.Outbox = n.newOutbox(options)
 	n.createObjectLayer(cluster.InitialFormatVersion, int64(cluster.Memory.ObjectCache), logger)
 	services := local.Services{
 		Replicas: n.Replicas, Records: n.Records, Extents: n.Extents, Reconstructor: n.Reconstructor,
@@ -362,6 +370,7 @@ func (n *Node) Close() {
 	n.Uploads.Close()
 	n.Quotas.Close()
 	n.Expiry.Close()
+	n.Outbox.Close()
 	n.Audit.Close()
 	n.Keys.Close()
 	n.Configurations.Close()

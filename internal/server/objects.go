@@ -26,13 +26,13 @@ func (n *Node) createObjectLayer(initialFormatVersion format.Version, objectCach
 		Layout: n.Layout, LayoutRecord: n.LayoutRecord, Records: n.Records, Gate: n.Gate, GetVersions: n.Upgrade.GetVersions, Logger: logger,
 	})
 	n.Configurations = bucketconfig.NewCache(n.Transport, n.Buckets)
-	writer := reference.NewWriter(reference.Options{Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets})
+	writer := reference.NewWriter(reference.Options{Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, Outbox: n.Outbox})
 	n.Objects = object.NewStore(object.Options{
-		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, Writer: writer, AdmitWrite: n.Quotas.AdmitWrite,
+		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, Writer: writer, Outbox: n.Outbox, AdmitWrite: n.Quotas.AdmitWrite,
 		InitialFormatVersion: initialFormatVersion, CacheBytes: min(objectCacheBytes/prefixCacheDivisor, maxPrefixCacheBytes),
 	})
 	n.Uploads = multipart.NewCoordinator(multipart.Options{
-		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, Writer: writer, Objects: n.Objects, Logger: logger,
+		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, Writer: writer, Objects: n.Objects, Outbox: n.Outbox, Logger: logger,
 	})
 	n.References = reference.NewTracker(writer, n.Uploads.RecoverCompletion)
 }

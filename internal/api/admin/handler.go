@@ -58,6 +58,7 @@ func (s *CommandServer) RegisterRoutes(routes *http.ServeMux) {
 	handleQuery(api, "upgrade", func(ctx context.Context, _ url.Values) (UpgradeStatus, error) { return s.GetUpgradeStatus(ctx), nil })
 	handleQuery(api, "keys", func(ctx context.Context, _ url.Values) ([]Key, error) { return s.ListKeys(ctx) })
 	handleQuery(api, "roles", func(ctx context.Context, _ url.Values) ([]Role, error) { return s.ListRoles(ctx) })
+	handleQuery(api, "targets", func(ctx context.Context, _ url.Values) ([]Target, error) { return s.ListTargets(ctx) })
 	handleQuery(api, "uploads", func(ctx context.Context, _ url.Values) (UploadReport, error) { return s.MeasureUploads(ctx) })
 	handleQuery(api, "usage", func(ctx context.Context, _ url.Values) (UsageReport, error) { return s.ReportUsage(ctx) })
 	handleQuery(api, "locks", func(ctx context.Context, query url.Values) (LockReport, error) {
@@ -95,6 +96,8 @@ func (s *CommandServer) RegisterRoutes(routes *http.ServeMux) {
 	handleCommand(api, "keys/reset", s.ResetKeys)
 	handleCommand(api, "roles/create", s.CreateRole)
 	handleCommand(api, "roles/delete", s.DeleteRole)
+	handleCommand(api, "targets/add", s.AddTarget)
+	handleCommand(api, "targets/remove", s.RemoveTarget)
 	handleCommand(api, "config/check", s.CheckConfig)
 	handleCommand(api, "secrets/prepare-retirement", s.PrepareRetirement)
 	handleCommand(api, "upgrade/finalize", s.FinalizeUpgrade)
@@ -136,6 +139,9 @@ func handleCommand[Request, Reply any](api *http.ServeMux, name string, execute 
 			return
 		}
 		audit.GetEntry(r.Context()).Parameters = body.String()
+		if secret, hasSecrets := any(request).(interface{ formatWithoutSecrets() string }); hasSecrets {
+			audit.GetEntry(r.Context()).Parameters = secret.formatWithoutSecrets()
+		}
 		reply, err := execute(r.Context(), request)
 		WriteResult(w, reply, err)
 	})
@@ -146,9 +152,10 @@ func WriteResult[Reply any](w http.ResponseWriter, reply Reply, err error) {
 	switch {
 	case err == nil:
 		writeJSON(w, http.StatusOK, reply)
-	case errors.Is(err, ErrInvalidRequest), errors.Is(err, access.ErrInvalidKey), errors.Is(err, access.ErrInvalidRole), errors.Is(err, format.ErrNotFinalized):
+	case errors.Is(err, ErrInvalidRequest), errors.Is(err, access.ErrInvalidKey), errors.Is(err, access.ErrInvalidRole), errors.Is(err, access.ErrInvalidTarget),
+		errors.Is(err, format.ErrNotFinalized):
 		writeError(w, http.StatusBadRequest, err)
-	case errors.Is(err, access.ErrUnknownKey), errors.Is(err, access.ErrUnknownRole), errors.Is(err, s3error.ErrNoSuchBucket):
+	case errors.Is(err, access.ErrUnknownKey), errors.Is(err, access.ErrUnknownRole), errors.Is(err, access.ErrUnknownTarget), errors.Is(err, s3error.ErrNoSuchBucket):
 		writeError(w, http.StatusNotFound, err)
 	case errors.Is(err, errRetired):
 		writeError(w, http.StatusMisdirectedRequest, err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"skerry/internal/object/event"
 	"skerry/internal/object/restore"
 	"skerry/internal/object/s3error"
 )
@@ -19,6 +20,7 @@ func (s *CommandServer) RestoreBucket(ctx context.Context, request restore.Reque
 		return restore.Result{}, fmt.Errorf("%w: time=%s, expected one before the cluster's time %s",
 			ErrInvalidRequest, request.Time.UTC().Format(time.RFC3339Nano), now.UTC().Format(time.RFC3339Nano))
 	}
+	ctx = event.WithOrigin(ctx, event.Task{Type: event.Copy, Principal: "skerry:restore"})
 	result, err := restore.RunBatch(ctx, restore.Options{
 		Objects: s.options.Objects, Buckets: s.options.Buckets, RunStep: s.options.Admission.RunBatchStep, ListingTime: restoreListingTime,
 	}, request)

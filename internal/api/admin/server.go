@@ -35,6 +35,7 @@ import (
 	"skerry/internal/object/access"
 	"skerry/internal/object/bucket"
 	"skerry/internal/object/multipart"
+	"skerry/internal/object/outbox"
 	"skerry/internal/object/reference"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/localdisk"
@@ -71,6 +72,7 @@ type Options struct {
 	CopySource   *diskcopy.Source
 	Quotas       *quota.Enforcer
 	Expiry       *expiry.Scheduler
+	Outbox       *outbox.Outbox
 	Logger       *slog.Logger
 }
 

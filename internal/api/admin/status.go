@@ -91,7 +91,7 @@ func (s *CommandServer) GetLocalStatus() health.ServerStatus {
 		URL: server.S3URL, Rack: server.Rack, Time: time.Now(), Moves: s.options.ListMoves(),
 		FormatVersion: versions.Cluster, NewestFormatVersion: format.Newest, FinalizingUpgrade: versions.Disk > versions.Cluster,
 		RotatingSecrets:     cluster.IsRotatingSecrets(),
-		RootKeyFingerprints: fingerprintRootKeys(cluster), DuplicatePeers: s.listDuplicatePeers(),
+		RootKeyFingerprints: fingerprintRootKeys(cluster), DuplicatePeers: s.listDuplicatePeers(), EventBacklogs: s.listEventBacklogs(),
 	}
 	layout := s.options.Layout.Current()
 	status.LayoutEpoch = layout.Epoch

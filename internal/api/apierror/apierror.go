@@ -19,6 +19,7 @@ import (
 	"skerry/internal/maintenance/quota"
 	"skerry/internal/object/access"
 	"skerry/internal/object/cors"
+	"skerry/internal/object/event"
 	"skerry/internal/object/lifecycle"
 	"skerry/internal/object/s3error"
 	"skerry/internal/storage/disk"
@@ -83,6 +84,7 @@ var errorCodes = [...]struct {
 	{strictxml.ErrMalformed, http.StatusBadRequest, "MalformedXML"},
 	{strictxml.ErrUnknownElement, http.StatusNotImplemented, "NotImplemented"},
 	{cors.ErrInvalid, http.StatusBadRequest, "InvalidArgument"},
+	{event.ErrInvalid, http.StatusBadRequest, "InvalidArgument"},
 	{lifecycle.ErrInvalid, http.StatusBadRequest, "InvalidArgument"},
 	{format.ErrNotFinalized, http.StatusBadRequest, "InvalidRequest"},
 

@@ -21,6 +21,7 @@ import (
 	extentserver "skerry/internal/extent/server"
 	"skerry/internal/kv"
 	"skerry/internal/kv/lock"
+	"skerry/internal/object/outbox"
 )
 
 // Path is the metrics endpoint on the S3 port.
@@ -38,6 +39,7 @@ type Sources struct {
 	Transport     *transport.Transport
 	Locks         *lock.Manager
 	Records       *kv.Store
+	Outbox        *outbox.Outbox
 	Extents       *extentclient.Client
 	ExtentFetcher *fetch.Fetcher
 	ExtentServer  *extentserver.Server
@@ -82,6 +84,7 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 	collectAdmission(e, c.Admission)
 	collectLoad(e, c.Admin.GetLocalLoad())
 	collectRecords(e, c.Records.Stats())
+	collectEvents(e, c.Outbox.Stats(), server.EventBacklogs)
 	collectLeases(e, c.Locks.Stats())
 	collectExtents(e, c.Extents.Stats(), c.ExtentFetcher.Stats(), c.ExtentServer.Stats(), c.Reconstructor.Stats())
 	for _, peer := range c.Transport.PeerStats() {

@@ -7,6 +7,7 @@ import (
 	"skerry/internal/api/apierror"
 	"skerry/internal/api/s3header"
 	"skerry/internal/object/access/policy"
+	"skerry/internal/object/event"
 )
 
 // Inputs that several operations share.
@@ -52,7 +53,7 @@ func listBucketOperations() []*operation {
 			objectListInputs, acceptParameters("key-marker", "version-id-marker", metadataParameter)),
 		newOperation("GET /bucket?uploads", "ListMultipartUploads", policy.ListBucketMultipartUploads, (*request).listUploads,
 			listInputs, acceptParameters("max-uploads", "key-marker", "upload-id-marker")),
-		newOperation("POST /bucket?delete", "DeleteObjects", policy.DeleteObject, (*request).deleteObjects, bodyInputs, bypassInputs).withKeysInBody(),
+		newOperation("POST /bucket?delete", "DeleteObjects", policy.DeleteObject, (*request).deleteObjects, bodyInputs, bypassInputs).withKeysInBody().withEvent(event.Delete),
 	}
 }
 
@@ -80,6 +81,9 @@ func listConfigurationOperations() []*operation {
 		newOperation("PUT /bucket?lifecycle", "PutBucketLifecycleConfiguration", policy.PutLifecycleConfiguration, (*request).putLifecycleRules,
 			bodyInputs, acceptHeaders(minimumSizeHeader)),
 		newOperation("DELETE /bucket?lifecycle", "DeleteBucketLifecycle", policy.PutLifecycleConfiguration, (*request).deleteLifecycleRules),
+		newOperation("GET /bucket?notification", "GetBucketNotificationConfiguration", policy.GetBucketNotification, (*request).getNotificationRules),
+		newOperation("PUT /bucket?notification", "PutBucketNotificationConfiguration", policy.PutBucketNotification, (*request).putNotificationRules,
+			bodyInputs, acceptHeaders(skipValidationHeader)),
 		newOperation("GET /bucket?policy", "GetBucketPolicy", policy.GetBucketPolicy, (*request).getBucketPolicy),
 		newOperation("PUT /bucket?policy", "PutBucketPolicy", policy.PutBucketPolicy, (*request).putBucketPolicy, bodyInputs, acceptHeaders(selfAccessHeader)),
 		newOperation("DELETE /bucket?policy", "DeleteBucketPolicy", policy.DeleteBucketPolicy, (*request).deleteBucketPolicy),
@@ -105,7 +109,6 @@ func listFixedOperations() []*operation {
 		newOperation("GET /bucket?replication", "GetBucketReplication", policy.GetReplicationConfiguration, reportAbsence("ReplicationConfigurationNotFoundError")),
 		newOperation("GET /bucket?website", "GetBucketWebsite", policy.GetBucketWebsite, reportAbsence("NoSuchWebsiteConfiguration")),
 		newOperation("GET /bucket?ownershipControls", "GetBucketOwnershipControls", policy.GetBucketOwnershipControls, reportAbsence("OwnershipControlsNotFoundError")),
-		newOperation("GET /bucket?notification", "GetBucketNotificationConfiguration", policy.GetBucketNotification, reportDocument("NotificationConfiguration", "")),
 		newOperation("GET /bucket?logging", "GetBucketLogging", policy.GetBucketLogging, reportDocument("BucketLoggingStatus", "")),
 		newOperation("GET /bucket?accelerate", "GetBucketAccelerateConfiguration", policy.GetAccelerateConfiguration, reportDocument("AccelerateConfiguration", "")),
 		newOperation("GET /bucket?requestPayment", "GetBucketRequestPayment", policy.GetBucketRequestPayment,
@@ -118,11 +121,11 @@ func listObjectOperations() []*operation {
 		newOperation("GET /bucket/key", "GetObject", policy.GetObject, (*request).getObject, readInputs),
 		newOperation("HEAD /bucket/key", "HeadObject", policy.GetObject, (*request).headObject, readInputs),
 		newOperation("PUT /bucket/key", "PutObject", policy.PutObject, (*request).putObject,
-			dataInputs, metadataInputs, writeConditionInputs, checksumTypeInputs).withClass(objectUpload),
+			dataInputs, metadataInputs, writeConditionInputs, checksumTypeInputs).withClass(objectUpload).withEvent(event.Put),
 		newOperation("COPY /bucket/key", "CopyObject", policy.PutObject, (*request).copyObject,
-			copySourceInputs, metadataInputs, writeConditionInputs, algorithmInputs, acceptHeaders(metadataDirectiveHeader, taggingDirectiveHeader)),
+			copySourceInputs, metadataInputs, writeConditionInputs, algorithmInputs, acceptHeaders(metadataDirectiveHeader, taggingDirectiveHeader)).withEvent(event.Copy),
 		newOperation("DELETE /bucket/key", "DeleteObject", policy.DeleteObject, (*request).deleteObject,
-			versionInputs, writeConditionInputs, bypassInputs).withClass(objectDeletion),
+			versionInputs, writeConditionInputs, bypassInputs).withClass(objectDeletion).withEvent(event.Delete),
 		newOperation("GET /bucket/key?attributes", "GetObjectAttributes", policy.GetObject, (*request).getObjectAttributes,
 			versionInputs, acceptHeaders(objectAttributesHeader, "X-Amz-Max-Parts", "X-Amz-Part-Number-Marker")).withAction(policy.GetObjectAttributes),
 		newOperation("GET /bucket/key?tagging", "GetObjectTagging", policy.GetObjectTagging, (*request).getTagging, versionInputs),
@@ -143,7 +146,7 @@ func listObjectOperations() []*operation {
 		newOperation("COPY /bucket/key?uploadId", "UploadPartCopy", policy.PutObject, (*request).copyPart,
 			copySourceInputs, acceptParameters("partNumber"), acceptHeaders(copyRangeHeader)).asUploadStep(),
 		newOperation("POST /bucket/key?uploadId", "CompleteMultipartUpload", policy.PutObject, (*request).completeUpload,
-			inputs{hasBody: true}, checksumInputs, checksumTypeInputs, writeConditionInputs, protectionInputs, acceptHeaders(objectSizeHeader, encryptionHeader)),
+			inputs{hasBody: true}, checksumInputs, checksumTypeInputs, writeConditionInputs, protectionInputs, acceptHeaders(objectSizeHeader, encryptionHeader)).withEvent(event.CompleteUpload),
 		newOperation("DELETE /bucket/key?uploadId", "AbortMultipartUpload", policy.AbortMultipartUpload, (*request).abortUpload),
 		newOperation("GET /bucket/key?uploadId", "ListParts", policy.ListMultipartUploadParts, (*request).listParts, acceptParameters("max-parts", "part-number-marker")),
 	}

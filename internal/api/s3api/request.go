@@ -16,6 +16,7 @@ import (
 	"skerry/internal/api/sigv4"
 	"skerry/internal/api/sts"
 	"skerry/internal/base/stall"
+	"skerry/internal/object/event"
 )
 
 // request executes one S3 request. Its embedded parts do one job each.
@@ -131,6 +132,9 @@ func (r *request) serve(hostBucket string) error {
 	}
 	if err := r.checkArrivalAge(); err != nil {
 		return err
+	}
+	if op.eventType != 0 {
+		r.ctx = event.WithOrigin(r.ctx, r)
 	}
 	r.hasUnconfirmedKey = op.isRead()
 	err = op.serve(r)

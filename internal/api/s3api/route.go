@@ -11,6 +11,7 @@ import (
 	"skerry/internal/api/apierror"
 	"skerry/internal/object/access"
 	"skerry/internal/object/access/policy"
+	"skerry/internal/object/event"
 	"skerry/internal/object/s3error"
 )
 
@@ -57,6 +58,8 @@ type operation struct {
 	class        admissionClass
 	vary         string // the Vary header; empty if responses are not cacheable
 	serve        func(*request) error
+	// eventType is zero unless the operation creates or deletes objects.
+	eventType event.Type
 	// isQuery marks an action of AWS's query protocol, which has no route and another form of errors.
 	isQuery bool
 	// refusal, if set, is the answer to every request, and replaces serve.

@@ -26,6 +26,7 @@ func FormatStatus(status *health.ClusterStatus) string {
 	d.addProblems(status.Problems)
 	d.addHealingDisks(status)
 	d.addMoves(status.Layout.Moves)
+	d.addEventBacklogs(status.ListEventBacklogs())
 	d.addSets(status)
 	d.addServers(status)
 	return d.String()

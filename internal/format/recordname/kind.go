@@ -23,6 +23,10 @@ const (
 	KindAccess        Kind = 'A'
 	KindDeletedBucket Kind = 'Z'
 
+	// The records of package outbox need format.Version5.
+	KindOutboxHead    Kind = 'E'
+	KindOutboxSegment Kind = 'F'
+
 	KindLayout     Kind = 'T'
 	KindKeyTable   Kind = 'K'
 	KindMoveCursor Kind = 'M'
@@ -40,6 +44,7 @@ const (
 	PartFields          // bucket, key, upload ID and part number
 	VersionFields       // bucket, key and version ID
 	DataReferenceFields // bucket, key, data ID and version ID
+	LaneFields          // no bucket, the number of a lane as the key, and any suffix
 )
 
 // ReserveUse selects the writes that may use the reserve of a full disk: each step by which a full cluster
@@ -89,6 +94,9 @@ var kindTable = [256]Properties{
 
 	KindAccess:        {Description: "policy of bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForAllWrites, IsDiscardedWithBucket: true},
 	KindDeletedBucket: {Description: "last deletion of bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForAllWrites},
+
+	KindOutboxHead:    {Description: "outbox", Fields: LaneFields, HasSlot: true, Reserve: ReserveForAllWrites},
+	KindOutboxSegment: {Description: "backlog of outbox", Fields: LaneFields, HasSlot: true},
 
 	KindLayout:     {Description: "cluster layout", Fields: NoFields, Reserve: ReserveForAllWrites},
 	KindKeyTable:   {Description: "access key table", Fields: NoFields, Reserve: ReserveForAllWrites},

@@ -37,6 +37,7 @@ func TestNamesFollowTheRowOfTheirKind(t *testing.T) {
 			BucketField: ref.Bucket, ObjectFields: FormatObject(ref.Bucket, ref.Key)[1:],
 			UploadFields: ref.FormatName(KindUpload)[1:], PartFields: ref.FormatPartName(7)[1:],
 			VersionFields: FormatVersion(objectName, versionID)[1:], DataReferenceFields: FormatDataReference(objectName, "\x00\x00345678", versionID)[1:],
+			LaneFields: FormatLanePrefix(KindOutboxSegment, 3)[1:] + "suffix",
 		}[properties.Fields]
 		parsed, isValid := Parse(name)
 		require.True(t, isValid, "name=%q", name)

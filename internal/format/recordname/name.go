@@ -4,6 +4,7 @@ package recordname
 import (
 	"encoding/binary"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"skerry/internal/format/revisioned"
@@ -51,6 +52,9 @@ func Parse(recordName string) (Name, bool) {
 	case ObjectFields:
 		name.Key = rest
 		return name, hasKey
+	case LaneFields:
+		name.Key, _, hasKey = strings.Cut(rest, KeyTerminator)
+		return name, hasKey
 	default:
 		escapedKey, suffix, _ := strings.Cut(rest, KeyTerminator)
 		name.Key = strings.ReplaceAll(escapedKey, EscapedNUL, "\x00")
@@ -76,6 +80,8 @@ func (n Name) String() string {
 		return fmt.Sprintf("%s %q", properties.Description, n.Bucket)
 	case ObjectFields:
 		return fmt.Sprintf("%s %q", properties.Description, path)
+	case LaneFields:
+		return fmt.Sprintf("%s lane %q", properties.Description, n.Key)
 	case UploadFields:
 		return fmt.Sprintf("%s %q of %q", properties.Description, n.UploadID, path)
 	case PartFields:
@@ -108,6 +114,11 @@ func FormatObject(bucket, key string) string { return string(KindObject) + bucke
 // FormatEscapedPrefix returns the name prefix of the upload, part or row records whose keys start with key.
 func FormatEscapedPrefix(kind Kind, bucket, key string) string {
 	return kind.FormatPrefix() + bucket + "\x00" + strings.ReplaceAll(key, "\x00", EscapedNUL)
+}
+
+// FormatLanePrefix returns the name of the head of an outbox lane, or the name prefix of its segments.
+func FormatLanePrefix(kind Kind, laneIndex int) string {
+	return FormatEscapedPrefix(kind, "", strconv.Itoa(laneIndex)) + KeyTerminator
 }
 
 // FormatPartPrefix returns the name prefix of the part records of all uploads of key.

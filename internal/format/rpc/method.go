@@ -146,5 +146,10 @@ const (
 	PollConfigurations      Method = 166
 )
 
+// Events, in package object/outbox.
+const (
+	SubmitEvents Method = 180
+)
+
 // FirstTestMethod and the numbers above it are reserved for test programs.
 const FirstTestMethod Method = 250

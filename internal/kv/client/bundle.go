@@ -31,6 +31,8 @@ type bundledWrite struct {
 	request forward.Request
 	reply   forward.Reply
 	result  *BundleResult
+	// wasResolved means that reply is that of a resolution.
+	wasResolved bool
 }
 
 // WriteBundle makes one attempt of write, which has no condition and no Confirm step, for the key of each of writes.
@@ -65,6 +67,7 @@ func (c *Client) WriteBundle(ctx context.Context, writes []*ClientWrite, write r
 	for _, attempt := range sent {
 		*attempt.result = BundleResult{Outcome: attempt.reply.Outcome, Value: attempt.reply.Value, Err: attempt.reply.Err}
 		if attempt.reply.Outcome == protocol.Applied {
+			attempt.route.write.setOrder(findOrder(&attempt.request, &attempt.reply, attempt.wasResolved))
 			c.announceOverwrite(ctx, attempt.route.key)
 		}
 	}
@@ -113,7 +116,7 @@ func resolveBundledWrites(ctx context.Context, sent []*bundledWrite) {
 			attempt.reply = *failure
 			return
 		}
-		attempt.reply = attempt.route.resolveWrite(ctx, attempt.request, attempt.reply)
+		attempt.reply, attempt.wasResolved = attempt.route.resolveWrite(ctx, attempt.request, attempt.reply), true
 		if attempt.reply.Outcome == protocol.Unknown && errors.Is(attempt.reply.Err, record.ErrUnavailable) {
 			outage.Store(&attempt.reply)
 		}

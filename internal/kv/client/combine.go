@@ -31,6 +31,7 @@ type readResult struct {
 
 type writeResult struct {
 	modTime time.Time
+	order   Order
 	err     error
 }
 
@@ -56,13 +57,16 @@ func (c *Client) combineOverwrite(ctx context.Context, key record.Key, write rec
 		modTime, err := c.sendWrite(ctx, key, write, clientWrite)
 		// A write that is no longer fresh must not replace the newer ones that wait for it.
 		isShareable := ctx.Err() == nil && clientWrite.isFresh() && !errors.Is(err, sendtime.ErrUnauthorized)
-		return writeResult{modTime: modTime, err: err}, isShareable
+		return writeResult{modTime: modTime, order: clientWrite.GetOrder(), err: err}, isShareable
 	})
 	if err != nil {
 		return time.Time{}, err
 	}
 	if isSuperseded && !clientWrite.isFresh() {
 		return time.Time{}, record.ErrTooLate
+	}
+	if isSuperseded {
+		clientWrite.setOrder(Order{Revision: result.order.Revision})
 	}
 	return result.modTime, result.err
 }

@@ -42,6 +42,7 @@ type ClientWrite struct {
 	WriteRules
 	client  *Client
 	request *sendtime.Request
+	order   Order
 }
 
 // BeginRequest returns ctx if it has a sendtime.Request, and otherwise a context for a request that is sent now.

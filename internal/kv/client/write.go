@@ -55,13 +55,15 @@ func (c *Client) sendWrite(ctx context.Context, key record.Key, write record.Wri
 			return modTime, err
 		}
 		reply := route.send(ctx, &request)
-		if reply.Outcome == protocol.Unknown {
+		wasResolved := reply.Outcome == protocol.Unknown
+		if wasResolved {
 			reply = route.resolveWrite(ctx, request, reply)
 		}
 		switch {
 		case reply.Outcome != protocol.NotApplied:
 			if reply.Err == nil {
 				reply.Err = storeResult(&write, &reply)
+				clientWrite.setOrder(findOrder(&request, &reply, wasResolved))
 			}
 			if reply.Err == nil && !reply.Value.HasVersions() {
 				c.announceOverwrite(ctx, route.key)

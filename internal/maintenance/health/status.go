@@ -120,6 +120,8 @@ type ServerStatus struct {
 	Rack     string      `json:"rack,omitempty"`
 	// Moves are those that this server runs.
 	Moves []MoveProgress `json:"moves,omitempty"`
+	// EventBacklogs are those that this server delivers.
+	EventBacklogs []EventBacklog `json:"event_backlogs,omitempty"`
 	// LayoutEpoch and SetCount describe the layout that the server has.
 	LayoutEpoch uint64 `json:"layout_epoch,omitempty"`
 	SetCount    int    `json:"set_count,omitempty"`

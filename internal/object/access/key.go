@@ -95,6 +95,8 @@ type Key struct {
 
 	// iamRole marks an entry of the key table that is a role and no key. KeyStore returns no such Key.
 	iamRole *IAMRole
+	// target does the same for a destination of events.
+	target *Target
 	// unknownFields are the optional fields of a newer release, which a rewrite preserves.
 	unknownFields []byte
 }

@@ -160,7 +160,7 @@ func (s *KeyStore) RevokeKey(ctx context.Context, id string) error {
 		return err
 	}
 	key, found := keys[id]
-	if !found || strings.HasPrefix(id, roleIDPrefix) {
+	if !found || strings.HasPrefix(id, roleIDPrefix) || key != nil && key.target != nil {
 		return ErrUnknownKey
 	}
 	if err := s.store.writeTable(ctx, table{id: nil}); err != nil {
@@ -180,7 +180,7 @@ func (s *KeyStore) ListKeys(ctx context.Context) ([]*Key, error) {
 	s.addRootKeys(keys)
 	var listed []*Key
 	for _, key := range keys {
-		if key != nil && key.iamRole == nil {
+		if key != nil && key.iamRole == nil && key.target == nil {
 			redacted := *key
 			redacted.Secret = ""
 			listed = append(listed, &redacted)

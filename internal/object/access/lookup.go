@@ -46,7 +46,7 @@ func (s *KeyStore) LookupKey(ctx context.Context, id string) (*Key, error) {
 	}
 	key, err := s.lookUpEntry(ctx, id)
 	if err == nil && key.Role == 0 {
-		return nil, ErrUnknownKey // The entry belongs to a role.
+		return nil, ErrUnknownKey // The entry belongs to a role or a target.
 	}
 	if err == nil && s.HasExpired(key.Expires) {
 		return nil, fmt.Errorf("%w: it has expired", ErrUnknownKey)
@@ -107,7 +107,7 @@ func (s *KeyStore) lookUpEntry(ctx context.Context, id string) (*Key, error) {
 
 // mayBeStored reports whether a newer table than current could hold id, which current lacks.
 func (s *KeyStore) mayBeStored(id string, current *snapshot) bool {
-	if strings.HasPrefix(id, roleNamePrefix) {
+	if strings.HasPrefix(id, roleNamePrefix) || strings.HasPrefix(id, targetNamePrefix) {
 		return true
 	}
 	// The IDs of a retired cluster secret fail verifyID. They were issued before this process
@@ -165,6 +165,7 @@ func (s *KeyStore) readSnapshot(ctx context.Context, previous *snapshot) *snapsh
 	next.keys.keepRevocations(previous.keys)
 	s.addRootKeys(next.keys)
 	next.keys.addRoleNames()
+	next.keys.addTargetNames()
 	if previous.err != nil {
 		s.logger.Info("stored access keys are readable again")
 	}

@@ -14,7 +14,7 @@ import (
 	"skerry/internal/object/access/policy"
 )
 
-// table maps the ID of each stored key or role to its entry, or to nil from its revocation until its purge.
+// table maps the ID of each stored key, role or target to its entry, or to nil from its revocation until its purge.
 // Entries are immutable and IDs are never reused, so copies merge in any order.
 type table map[string]*Key
 
@@ -83,6 +83,10 @@ func (t table) encode() ([]byte, error) {
 			message.Roles = append(message.Roles, encodeRole(key))
 			continue
 		}
+		if key.target != nil {
+			message.Targets = append(message.Targets, encodeTarget(key))
+			continue
+		}
 		stored := &accesspb.Key{
 			Id:                 id,
 			Secret:             string(key.Secret),
@@ -124,6 +128,9 @@ func decodeTable(encoded []byte) (table, error) {
 	}
 	for _, stored := range message.Roles {
 		t[stored.Id] = decodeRole(stored)
+	}
+	for _, stored := range message.Targets {
+		t[stored.Id] = decodeTarget(stored)
 	}
 	for _, id := range message.RevokedIds {
 		t[id] = nil

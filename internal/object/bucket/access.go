@@ -17,7 +17,7 @@ import (
 	"skerry/internal/object/s3error"
 )
 
-// Every request needs its bucket's access document: the policy and the public access block. So that the document's set
+// Every request needs its bucket's access document: the policy, the public access block and the notification rules. So that the document's set
 // is no single point of failure, the main record and with it every scope has a copy. A change applies once the
 // document is written, and is acknowledged once all scopes have it. Any open scope thus has every acknowledged change.
 
@@ -39,7 +39,7 @@ var ErrPartlyCopied = errors.New("the change applies, but could not be stored in
 // UpdateAccess replaces the access document of bucket, which is nil at first, by the result of update, which must not be empty.
 // It calls announce once the document may have changed. It needs a quorum in every set, or returns ErrPartlyCopied.
 func (c *Catalog) UpdateAccess(ctx context.Context, bucket string, update func(current []byte) ([]byte, error), announce func()) error {
-	if err := c.gate.Require(format.Version5, "a bucket policy or a change of the public access block"); err != nil {
+	if err := c.gate.Require(format.Version5, "a bucket policy, notification rules or a change of the public access block"); err != nil {
 		return err
 	}
 	err := c.updateConfiguration(ctx, bucket, recordname.KindAccess, func(current []byte) ([]byte, error) {

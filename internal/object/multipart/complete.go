@@ -16,6 +16,7 @@ import (
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
+	"skerry/internal/object/event"
 	"skerry/internal/object/internal/recordio"
 	"skerry/internal/object/reference"
 	"skerry/internal/object/s3error"
@@ -26,7 +27,7 @@ const maxReencodeConcurrency = 32
 
 // CompleteUpload creates an object from uploaded parts without moving their data.
 // It succeeds only after the upload's record says so; repeating it then returns
-// the same result and writes nothing.
+// the same result, and writes only its event again.
 func (c *Coordinator) CompleteUpload(ctx context.Context, request CompleteRequest) (info codec.Info, err error) {
 	etag, requestErr := request.computeETag()
 	err = recordio.RetryOnConflict(ctx, func() error {
@@ -41,7 +42,9 @@ func (c *Coordinator) CompleteUpload(ctx context.Context, request CompleteReques
 		if info = upload.Object; info.ETag != etag {
 			return fmt.Errorf("%w: it was completed with other parts", s3error.ErrNoSuchUpload)
 		}
-		return nil
+		return c.outbox.PublishEarlierWrite(ctx, event.Event{
+			Time: info.ModTime, Bucket: request.Bucket, Key: request.Key, Size: info.Size, ETag: etag, VersionID: info.VersionID,
+		})
 	})
 	return info, err
 }

@@ -24,6 +24,7 @@ import (
 	"skerry/internal/object/bucket"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/internal/recordio"
+	"skerry/internal/object/outbox"
 	"skerry/internal/object/s3error"
 )
 
@@ -33,6 +34,7 @@ type Options struct {
 	Records *kv.Store
 	Extents *extentclient.Client
 	Buckets *bucket.Catalog
+	Outbox  *outbox.Outbox
 }
 
 // Writer commits object and part records. It has no state and no background goroutines.
@@ -41,11 +43,12 @@ type Writer struct {
 	records *kv.Store
 	extents *extentclient.Client
 	buckets *bucket.Catalog
+	outbox  *outbox.Outbox
 }
 
 // NewWriter returns a Writer that is safe for concurrent use.
 func NewWriter(options Options) *Writer {
-	return &Writer{layout: options.Layout, records: options.Records, extents: options.Extents, buckets: options.Buckets}
+	return &Writer{layout: options.Layout, records: options.Records, extents: options.Extents, buckets: options.Buckets, outbox: options.Outbox}
 }
 
 // Target is the object or part record that a write replaces.
@@ -136,7 +139,7 @@ func (w *Writer) WriteObject(ctx context.Context, target Target, stored *codec.O
 	}
 	var records recordio.Writer = w.records
 	if target.ClientWrite != nil {
-		records = target.ClientWrite
+		records = w.outbox.NewWriter(target.ClientWrite, stored.Size)
 	} else if target.Condition.IfRevision.IsZero() && target.Condition.IfVersion.ID.IsZero() {
 		panic(fmt.Sprintf("write of key=%q has neither a ClientWrite nor a required revision, and could undo a newer write", target.Key.Name))
 	}

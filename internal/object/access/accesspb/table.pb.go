@@ -79,10 +79,11 @@ func (x *EncryptedTable) GetCiphertext() []byte {
 type Table struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	// Of keys and of roles.
+	// Of keys, roles and targets.
 	RevokedIds []string `protobuf:"bytes,2,rep,name=revoked_ids,json=revokedIds,proto3" json:"revoked_ids,omitempty"`
 	// From format version 5.
-	Roles         []*Role `protobuf:"bytes,3,rep,name=roles,proto3" json:"roles,omitempty"`
+	Roles         []*Role   `protobuf:"bytes,3,rep,name=roles,proto3" json:"roles,omitempty"`
+	Targets       []*Target `protobuf:"bytes,4,rep,name=targets,proto3" json:"targets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +135,13 @@ func (x *Table) GetRevokedIds() []string {
 func (x *Table) GetRoles() []*Role {
 	if x != nil {
 		return x.Roles
+	}
+	return nil
+}
+
+func (x *Table) GetTargets() []*Target {
+	if x != nil {
+		return x.Targets
 	}
 	return nil
 }
@@ -344,6 +352,99 @@ func (x *Role) GetCreatedUnixSeconds() int64 {
 	return 0
 }
 
+// Target is a webhook that receives events.
+type Target struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Id                 string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name               string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	CreatedUnixSeconds int64                  `protobuf:"varint,3,opt,name=created_unix_seconds,json=createdUnixSeconds,proto3" json:"created_unix_seconds,omitempty"`
+	Url                []byte                 `protobuf:"bytes,4,opt,name=url,proto3" json:"url,omitempty"`
+	Token              []byte                 `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
+	CaCertificate      []byte                 `protobuf:"bytes,6,opt,name=ca_certificate,json=caCertificate,proto3" json:"ca_certificate,omitempty"`
+	BatchSize          uint32                 `protobuf:"varint,7,opt,name=batch_size,json=batchSize,proto3" json:"batch_size,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Target) Reset() {
+	*x = Target{}
+	mi := &file_object_access_accesspb_table_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Target) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Target) ProtoMessage() {}
+
+func (x *Target) ProtoReflect() protoreflect.Message {
+	mi := &file_object_access_accesspb_table_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Target.ProtoReflect.Descriptor instead.
+func (*Target) Descriptor() ([]byte, []int) {
+	return file_object_access_accesspb_table_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Target) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Target) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Target) GetCreatedUnixSeconds() int64 {
+	if x != nil {
+		return x.CreatedUnixSeconds
+	}
+	return 0
+}
+
+func (x *Target) GetUrl() []byte {
+	if x != nil {
+		return x.Url
+	}
+	return nil
+}
+
+func (x *Target) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *Target) GetCaCertificate() []byte {
+	if x != nil {
+		return x.CaCertificate
+	}
+	return nil
+}
+
+func (x *Target) GetBatchSize() uint32 {
+	if x != nil {
+		return x.BatchSize
+	}
+	return 0
+}
+
 // Session is the encrypted part of a session token. A field that restricts it needs a new version of the token.
 type Session struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -361,7 +462,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_object_access_accesspb_table_proto_msgTypes[4]
+	mi := &file_object_access_accesspb_table_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +474,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_object_access_accesspb_table_proto_msgTypes[4]
+	mi := &file_object_access_accesspb_table_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +487,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_object_access_accesspb_table_proto_rawDescGZIP(), []int{4}
+	return file_object_access_accesspb_table_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Session) GetName() string {
@@ -440,12 +541,13 @@ const file_object_access_accesspb_table_proto_rawDesc = "" +
 	"\x11wrapped_data_keys\x18\x01 \x03(\fR\x0fwrappedDataKeys\x12\x1e\n" +
 	"\n" +
 	"ciphertext\x18\x02 \x01(\fR\n" +
-	"ciphertext\"{\n" +
+	"ciphertext\"\xac\x01\n" +
 	"\x05Table\x12&\n" +
 	"\x04keys\x18\x01 \x03(\v2\x12.skerry.access.KeyR\x04keys\x12\x1f\n" +
 	"\vrevoked_ids\x18\x02 \x03(\tR\n" +
 	"revokedIds\x12)\n" +
-	"\x05roles\x18\x03 \x03(\v2\x13.skerry.access.RoleR\x05roles\"\xf9\x01\n" +
+	"\x05roles\x18\x03 \x03(\v2\x13.skerry.access.RoleR\x05roles\x12/\n" +
+	"\atargets\x18\x04 \x03(\v2\x15.skerry.access.TargetR\atargets\"\xf9\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x12\n" +
@@ -463,7 +565,16 @@ const file_object_access_accesspb_table_proto_rawDesc = "" +
 	"\x05trust\x18\x05 \x01(\fR\x05trust\x120\n" +
 	"\x14max_duration_seconds\x18\x06 \x01(\x03R\x12maxDurationSeconds\x12 \n" +
 	"\vdescription\x18\a \x01(\fR\vdescription\x120\n" +
-	"\x14created_unix_seconds\x18\b \x01(\x03R\x12createdUnixSeconds\"\xc3\x01\n" +
+	"\x14created_unix_seconds\x18\b \x01(\x03R\x12createdUnixSeconds\"\xcc\x01\n" +
+	"\x06Target\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
+	"\x14created_unix_seconds\x18\x03 \x01(\x03R\x12createdUnixSeconds\x12\x10\n" +
+	"\x03url\x18\x04 \x01(\fR\x03url\x12\x14\n" +
+	"\x05token\x18\x05 \x01(\fR\x05token\x12%\n" +
+	"\x0eca_certificate\x18\x06 \x01(\fR\rcaCertificate\x12\x1d\n" +
+	"\n" +
+	"batch_size\x18\a \x01(\rR\tbatchSize\"\xc3\x01\n" +
 	"\aSession\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
@@ -484,22 +595,24 @@ func file_object_access_accesspb_table_proto_rawDescGZIP() []byte {
 	return file_object_access_accesspb_table_proto_rawDescData
 }
 
-var file_object_access_accesspb_table_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_object_access_accesspb_table_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_object_access_accesspb_table_proto_goTypes = []any{
 	(*EncryptedTable)(nil), // 0: skerry.access.EncryptedTable
 	(*Table)(nil),          // 1: skerry.access.Table
 	(*Key)(nil),            // 2: skerry.access.Key
 	(*Role)(nil),           // 3: skerry.access.Role
-	(*Session)(nil),        // 4: skerry.access.Session
+	(*Target)(nil),         // 4: skerry.access.Target
+	(*Session)(nil),        // 5: skerry.access.Session
 }
 var file_object_access_accesspb_table_proto_depIdxs = []int32{
 	2, // 0: skerry.access.Table.keys:type_name -> skerry.access.Key
 	3, // 1: skerry.access.Table.roles:type_name -> skerry.access.Role
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 2: skerry.access.Table.targets:type_name -> skerry.access.Target
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_object_access_accesspb_table_proto_init() }
@@ -513,7 +626,7 @@ func file_object_access_accesspb_table_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_access_accesspb_table_proto_rawDesc), len(file_object_access_accesspb_table_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -52,6 +52,7 @@ const (
 	GetBucketOwnershipControls  Action = "s3:GetBucketOwnershipControls"
 	GetBucketPublicAccessBlock  Action = "s3:GetBucketPublicAccessBlock"
 	GetBucketNotification       Action = "s3:GetBucketNotification"
+	PutBucketNotification       Action = "s3:PutBucketNotification"
 	GetBucketLogging            Action = "s3:GetBucketLogging"
 	GetAccelerateConfiguration  Action = "s3:GetAccelerateConfiguration"
 	GetBucketRequestPayment     Action = "s3:GetBucketRequestPayment"
@@ -100,7 +101,7 @@ var (
 		GetBucketObjectLockConfiguration, PutBucketObjectLockConfiguration, GetBucketTagging, PutBucketTagging, GetBucketACL, PutBucketACL,
 		GetBucketCORS, PutBucketCORS, GetLifecycleConfiguration, PutLifecycleConfiguration,
 		GetBucketPolicy, GetBucketPolicyStatus, GetEncryptionConfiguration, GetReplicationConfiguration, GetBucketWebsite,
-		GetBucketOwnershipControls, GetBucketPublicAccessBlock, GetBucketNotification, GetBucketLogging,
+		GetBucketOwnershipControls, GetBucketPublicAccessBlock, GetBucketNotification, PutBucketNotification, GetBucketLogging,
 		GetAccelerateConfiguration, GetBucketRequestPayment, PutEncryptionConfiguration,
 	})
 	versionActions = []Action{

@@ -1,6 +1,11 @@
 package policy
 
-import "fmt"
+import (
+	"fmt"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/object/event"
+)
 
 // PublicAccessBlock is the setting of that name. ACLs grant nothing, so their two flags are only stored.
 type PublicAccessBlock struct {
@@ -21,6 +26,16 @@ type BucketAccess struct {
 	Policy *Policy
 	// Block is nil if it was deleted.
 	Block *PublicAccessBlock
+	// Notifications are here because every write needs them too, also while some set has no quorum.
+	Notifications event.Rules
+}
+
+// GetNotifications accepts a nil receiver.
+func (a *BucketAccess) GetNotifications() event.Rules {
+	if a == nil {
+		return nil
+	}
+	return a.Notifications
 }
 
 // GetPolicy returns nil for a bucket without a policy.
@@ -51,17 +66,20 @@ func (a *BucketAccess) AdmitsAnonymous() bool {
 
 // Clone returns a copy that the caller may change.
 func (a *BucketAccess) Clone() *BucketAccess {
-	clone := &BucketAccess{Policy: a.GetPolicy()}
+	clone := &BucketAccess{Policy: a.GetPolicy(), Notifications: a.GetNotifications()}
 	if block, exists := a.GetBlock(); exists {
 		clone.Block = &block
 	}
 	return clone
 }
 
-// hasBlockFlag follows the bits of listFlags in the first byte of the encoding.
-const hasBlockFlag = 1 << 4
+// These follow the bits of listFlags in the first byte of the encoding.
+const (
+	hasBlockFlag = 1 << (4 + iota)
+	hasNotificationsFlag
+)
 
-// Encode returns a byte of flags and the document of the policy.
+// Encode returns a byte of flags, any notification rules, and the document of the policy.
 func (a *BucketAccess) Encode() []byte {
 	var flags byte
 	if block, exists := a.GetBlock(); exists {
@@ -72,7 +90,11 @@ func (a *BucketAccess) Encode() []byte {
 			}
 		}
 	}
-	return append([]byte{flags}, a.GetPolicy().Document()...)
+	encoded := []byte{flags}
+	if rules := a.GetNotifications(); len(rules) > 0 {
+		encoded = rules.Append([]byte{flags | hasNotificationsFlag})
+	}
+	return append(encoded, a.GetPolicy().Document()...)
 }
 
 // DecodeBucketAccess is the inverse of Encode. It returns nil for empty input.
@@ -81,10 +103,16 @@ func DecodeBucketAccess(encoded []byte) (*BucketAccess, error) {
 		return nil, nil
 	}
 	flags := encoded[0]
-	if flags >= 2*hasBlockFlag {
+	if flags >= 2*hasNotificationsFlag {
 		return nil, fmt.Errorf("the stored bucket policy has unknown flags=%#x", flags)
 	}
-	decoded := &BucketAccess{Policy: LoadBucketPolicy(encoded[1:])}
+	decoded, d := &BucketAccess{}, wire.NewDecoder(encoded[1:])
+	if flags&hasNotificationsFlag != 0 {
+		decoded.Notifications = event.ReadRules(d)
+	}
+	if decoded.Policy = LoadBucketPolicy(d.Rest()); d.Err() != nil {
+		return nil, fmt.Errorf("the stored notification rules: %w", d.Err())
+	}
 	if flags&hasBlockFlag != 0 {
 		decoded.Block = &PublicAccessBlock{}
 		for index, isSet := range decoded.Block.listFlags() {

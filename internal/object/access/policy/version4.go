@@ -8,7 +8,7 @@ import (
 )
 
 // version5Actions are unknown to the previous release.
-var version5Actions = slices.Concat(sharingActions, versionActions, protectionActions, []Action{PutBucketVersioning, PutBucketObjectLockConfiguration})
+var version5Actions = slices.Concat(sharingActions, versionActions, protectionActions, []Action{PutBucketNotification, PutBucketVersioning, PutBucketObjectLockConfiguration})
 
 // NeedsVersion5 reports whether the previous release would not understand the identity policy p, and so allow nothing.
 func (p *Policy) NeedsVersion5() bool {
