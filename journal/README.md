@@ -84,6 +84,8 @@ The first line of an entry says whether its decision is current, superseded or r
 ## Peer transport
 
 - [Moving keys away from overloaded and stalled servers](overloaded-holders.md)
+- [A server that is slow but alive](starved-server.md)
+- [One expected delay for each disk and class](expected-delay.md)
 - [An own peer transport](own-transport.md)
 - [Peer health by group, and what a load balancer sees](peer-health.md)
 - [Addresses, DNS and duplicate processes](peer-handshake.md)

@@ -238,9 +238,11 @@ func (n *Node) getDiskCondition(set int) quorum.DiskCondition {
 		return quorum.DiskCondition{}
 	}
 	stats := store.Stats()
+	deviceDelay, queueDelay := store.GetDelays()
+	isRebuilding := n.Healer.HasLargeBacklog(set) || store.IsOccupiedByHealing() && n.Healer.Status(set).Phase == heal.PhaseExtents
 	return quorum.DiskCondition{
-		IsSlow: store.IsSlow(), IsBusy: store.IsBusy(), IsFull: health.IsDiskFull(stats.FreeBytes, stats.CapacityBytes),
-		IsRebuilding: n.Healer.HasLargeBacklog(set) || store.IsOccupiedByHealing() && n.Healer.Status(set).Phase == heal.PhaseExtents,
+		Delays: quorum.ComputeDelays(deviceDelay, queueDelay, isRebuilding),
+		IsFull: health.IsDiskFull(stats.FreeBytes, stats.CapacityBytes), IsRebuilding: isRebuilding,
 	}
 }
 
@@ -328,9 +330,6 @@ func (n *Node) createDiskManager(options NodeOptions) {
 		Logger:        options.Logger,
 		RaiseVersions: n.Upgrade.RaiseVersions,
 		Attach: func(store *disk.Store) {
-			if store.IsRotating() {
-				n.Transport.Health().ReportHardDisk()
-			}
 			n.Upgrade.Attach(store)
 			n.Replicas.Attach(store)
 			n.Healer.Attach(store)

@@ -38,7 +38,10 @@ var monitorQueries = []string{"config", "status", "load", "peers", "locks", "upl
 // RegisterRoutes adds the health checks and the admin API to routes. Every
 // other path under /-/ without a route of its own also requires an admin key.
 func (s *CommandServer) RegisterRoutes(routes *http.ServeMux) {
-	routes.HandleFunc("GET "+LivePath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "live") })
+	routes.HandleFunc("GET "+LivePath, func(w http.ResponseWriter, _ *http.Request) {
+		s.markOverload(w)
+		fmt.Fprintln(w, "live")
+	})
 	routes.HandleFunc("GET "+ReadyPath, func(w http.ResponseWriter, _ *http.Request) {
 		if s.requireMembership() != nil {
 			w.Header().Set(RemovedHeader, "true")
@@ -47,6 +50,7 @@ func (s *CommandServer) RegisterRoutes(routes *http.ServeMux) {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
+		s.markOverload(w)
 		fmt.Fprintln(w, "ready")
 	})
 
@@ -178,3 +182,13 @@ func writeJSON[Body any](w http.ResponseWriter, status int, body Body) {
 
 // RemovedHeader marks the response of a removed server at ReadyPath.
 const RemovedHeader = "X-Skerry-Removed"
+
+// OverloadedHeader marks the responses at LivePath and ReadyPath of a server that is much slower than its peers.
+// It still answers every request, but a load balancer should prefer others.
+const OverloadedHeader = "X-Skerry-Overloaded"
+
+func (s *CommandServer) markOverload(w http.ResponseWriter) {
+	if peers := s.options.Transport; peers.Health().IsOverloaded(peers.Self()) {
+		w.Header().Set(OverloadedHeader, "true")
+	}
+}

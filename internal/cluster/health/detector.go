@@ -165,6 +165,11 @@ func (d *Detector) RoundTrip(peer int) time.Duration {
 	return time.Duration(d.getPeer(peer).roundTrip.Load())
 }
 
+// GetExpectedDelay returns how much longer than the typical server of its group peer takes to answer.
+func (d *Detector) GetExpectedDelay(peer int) time.Duration {
+	return time.Duration(d.getPeer(peer).delay.Load())
+}
+
 func (d *Detector) listPeers() []*peerState { return *d.peers.Load() }
 
 func (d *Detector) getPeer(index int) *peerState { return d.listPeers()[index] }

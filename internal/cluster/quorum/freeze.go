@@ -19,7 +19,7 @@ func (s *Set) ConfirmClock(ctx context.Context, timestamp time.Duration) error {
 	if confirmation == nil {
 		return nil
 	}
-	for position := range s.selectPositions(clockWitnessCount, s.FindPositions(s.Transport.Self()), false, 0).Positions() {
+	for position := range s.selectPositions(clockWitnessCount, s.FindPositions(s.Transport.Self()), 0).Positions() {
 		s.Transport.RequestClockSample(s.Servers[position])
 	}
 	ticker := time.NewTicker(clock.SampleInterval)

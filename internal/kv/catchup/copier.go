@@ -58,7 +58,6 @@ type Copier struct {
 	isUrgent    atomic.Bool
 	lookupCount atomic.Uint64
 
-	slowSources                              slowSources
 	repairedCount, repairedBytes, batchCount atomic.Uint64
 }
 

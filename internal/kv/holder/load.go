@@ -12,6 +12,7 @@ import (
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/message"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 )
 
@@ -127,16 +128,26 @@ func (k *keyState) loadData(ctx context.Context, held *heldLock, state *record.S
 func (k *keyState) planLoad(held *heldLock) quorum.Plan {
 	h := k.holder
 	dataShards := k.set.InlineDataShards()
-	expectsLocalBody := held.hasLocalBody && h.replicas.KeepsBody(k.key) && k.set.ReadablePositions().Has(k.set.Position)
-	if !expectsLocalBody {
+	bodyDisk := k.findBodyDisk(held)
+	if bodyDisk == 0 {
 		return quorum.Plan{Class: transport.Small, Initial: dataShards, HedgeCount: 1, Latency: &h.latency.shards}
 	}
-	// A round asks the local disk first.
-	plan := quorum.Plan{Class: transport.Small, Initial: 1, HedgeCount: dataShards, Latency: &h.latency.body}
+	plan := quorum.Plan{Class: transport.Small, First: bodyDisk, Initial: 1, HedgeCount: dataShards, Latency: &h.latency.body}
 	if k.hasRotatingDisk() {
 		plan.MinHedgeDelay = minRotatingHedgeDelay
 	}
 	return plan
+}
+
+// findBodyDisk returns the disk that probably has the whole body, unless shards are faster. On hard disks, that may be
+// the disk of an overloaded server, whose keys would otherwise cost InlineDataShards seeks.
+func (k *keyState) findBodyDisk(held *heldLock) diskset.Mask {
+	position := protocol.FindPartition(k.set.Index, k.key.Name, k.set.AllPositions())
+	if position == k.set.Position && held.hasLocalBody && k.holder.replicas.KeepsBody(k.key) ||
+		position != k.set.Position && k.hasRotatingDisk() && k.set.Transport.Health().IsOverloaded(k.set.Servers[position]) {
+		return diskset.MaskOf(position) & k.set.FindFastPositions(quorum.RecordRead, quorum.MaxDelayMargin)
+	}
+	return 0
 }
 
 // mayHaveLocalBody reports whether this server's disk has the body of revision. If a voting disk was only

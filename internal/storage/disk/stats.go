@@ -61,14 +61,15 @@ func (s *Store) IsRotating() bool { return s.device.Scheduler.IsRotating() }
 // CountCorruption adds a corrupt extent shard, whose checksums the caller verifies, to Stats.CorruptCount.
 func (s *Store) CountCorruption() { s.device.CorruptCount.Add(1) }
 
-// IsSlow reports whether the device's recent calls took far longer than any healthy disk needs.
-func (s *Store) IsSlow() bool { return s.device.IsSlow() }
-
-// IsBusy reports whether small reads occupy so much of a rotating disk that it could not serve twice as many.
-func (s *Store) IsBusy() bool {
+// GetDelays returns the time that a faulty device adds to each call, and the expected wait of a small
+// read on a rotating disk that could not serve twice as many. Both are 0 for a healthy disk with spare seeks.
+func (s *Store) GetDelays() (deviceDelay, queueDelay time.Duration) {
 	// Commits take a further sixth of the time.
-	const minBusyUtilization = 0.4
-	return s.IsRotating() && s.GetLoad().Utilization[Client] > minBusyUtilization
+	const minBusyUtilization, maxUtilization, seekTime = 0.4, 0.9, 12 * time.Millisecond
+	if utilization := min(s.GetLoad().Utilization[Client], maxUtilization); s.IsRotating() && utilization > minBusyUtilization {
+		queueDelay = time.Duration(float64(seekTime) * utilization / (1 - utilization))
+	}
+	return s.device.GetDelay(), queueDelay
 }
 
 // IsOccupiedByHealing reports whether small reads of a rotating disk often wait for a transfer of healing.
