@@ -157,7 +157,7 @@ linters:
           list-mode: lax
           files: ["**/internal/maintenance/**", "!$test"]
           deny: [{pkg: skerry/internal/object, desc: background tasks get S3 operations from package server}]
-          allow: [skerry/internal/object/codec, skerry/internal/object/reference]
+          allow: [skerry/internal/object/codec, skerry/internal/object/reference, skerry/internal/object/pack]
         maintenance:
           list-mode: lax
           files: ["**/internal/maintenance/**", "!$test"]

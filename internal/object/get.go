@@ -11,6 +11,7 @@ import (
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/clock"
+	"skerry/internal/extent"
 	extentclient "skerry/internal/extent/client"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/revisioned"
@@ -182,6 +183,9 @@ func (o *Object) writeExtents(ctx context.Context, w io.Writer) error {
 }
 
 func (o *Object) pinRange(ctx context.Context, initialSet int) (release func(), err error) {
+	if packed := o.extentMap.GetPackRange(); packed != nil {
+		return o.store.extents.ProtectDownload(ctx, initialSet, []extent.Extent{packed.Pack}, packed.Offset, packed.Length)
+	}
 	all, err := o.extentMap.ListExtents()
 	if err != nil {
 		return nil, err

@@ -38,6 +38,7 @@ import (
 	"skerry/internal/maintenance/local"
 	"skerry/internal/maintenance/membership"
 	"skerry/internal/maintenance/pace"
+	"skerry/internal/maintenance/pack"
 	"skerry/internal/maintenance/quota"
 	"skerry/internal/maintenance/rebalance"
 	"skerry/internal/maintenance/upgrade"
@@ -48,6 +49,7 @@ import (
 	"skerry/internal/object/codec"
 	"skerry/internal/object/multipart"
 	"skerry/internal/object/outbox"
+	objectpack "skerry/internal/object/pack"
 	"skerry/internal/object/reference"
 	"skerry/internal/storage/blockingfs"
 	"skerry/internal/storage/disk"
@@ -86,6 +88,8 @@ type NodeOptions struct {
 
 	// CatchUpLimits is set only by tests.
 	CatchUpLimits catchup.Limits
+	// PackPolicy is set only by tests. Its MinAge comes from Config.
+	PackPolicy pack.Policy
 
 	// BeforeStart, if set, may register further transport handlers and observers.
 	BeforeStart func(*Node)
@@ -108,6 +112,7 @@ type Node struct {
 	Reconstructor *extentrepair.Reconstructor
 	Buckets       *bucket.Catalog
 	References    *reference.Tracker
+	Packs         *objectpack.Store
 	Objects       *object.Store
 	Uploads       *multipart.Coordinator
 	Outbox        *outbox.Outbox
@@ -259,7 +264,10 @@ func (n *Node) createServices(options NodeOptions) (err error) {
 
 		Transport: n.Transport, Sets: n.Sets, Locks: n.Locks, Pacer: n.Pacer, Logger: logger, CatchUpLimits: options.CatchUpLimits,
 	})
+	packPolicy := options.PackPolicy
+	packPolicy.MinAge = cluster.Heal.PackAge
 	healSettings := heal.Settings{
+		Packs:      packPolicy,
 		SweepCycle: cluster.Heal.SweepCycle, GarbageGrace: cluster.Heal.GarbageGrace,
 		UploadExpiry: cluster.Heal.UploadExpiry, TombstoneAge: cluster.Heal.TombstoneAge,
 		ErasureLimit: cluster.Heal.ErasureLimit,
@@ -290,7 +298,7 @@ func (n *Node) createServices(options NodeOptions) (err error) {
 	services := local.Services{
 		Replicas: n.Replicas, Records: n.Records, Extents: n.Extents, Reconstructor: n.Reconstructor,
 		References: n.References, ExpireUploads: n.expireUploads, ResolveReceipts: n.Uploads.ResolveReceipts,
-		Pacer: n.Pacer, Logger: logger,
+		Packs: n.Packs, Pacer: n.Pacer, Logger: logger,
 	}
 	n.Mover = rebalance.NewSupervisor(services, n.Transport, n.LayoutRecord)
 	n.Healer = heal.NewSupervisor(services, healSettings)

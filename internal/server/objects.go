@@ -13,6 +13,7 @@ import (
 	"skerry/internal/object/bucket"
 	"skerry/internal/object/bucketconfig"
 	"skerry/internal/object/multipart"
+	"skerry/internal/object/pack"
 	"skerry/internal/object/reference"
 )
 
@@ -35,6 +36,7 @@ func (n *Node) createObjectLayer(initialFormatVersion format.Version, objectCach
 		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, Writer: writer, Objects: n.Objects, Outbox: n.Outbox, Logger: logger,
 	})
 	n.References = reference.NewTracker(writer, n.Uploads.RecoverCompletion)
+	n.Packs = pack.NewStore(pack.Options{Records: n.Records, Extents: n.Extents, Writer: writer, References: n.References, Gate: n.Gate})
 }
 
 func (n *Node) listLifecycleRevisions(ctx context.Context) (map[string]string, error) {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/api/s3header"
+	"skerry/internal/extent"
 	extentclient "skerry/internal/extent/client"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/recordname"
@@ -96,6 +97,8 @@ type ExtentLocation struct {
 	Size       int64        `json:"size"`
 	DataShards int          `json:"data_shards"`
 	Shards     []ShardState `json:"shards"`
+	// PackedBytes is the size of the object if the extent is a pack, which it shares with others.
+	PackedBytes int64 `json:"packed_bytes,omitempty"`
 	// PlaceholderPositions lists the disks whose element of Shards describes an empty placeholder.
 	PlaceholderPositions []int `json:"placeholder_positions,omitempty"`
 	// FormerSet is the set that Shards describes, if a move has yet to copy the extent.
@@ -263,12 +266,16 @@ func (s *CommandServer) inspectExtents(ctx context.Context, key record.Key, valu
 	if err != nil {
 		return nil, err
 	}
+	var packedBytes int64
+	if stored, err := codec.DecodeObject(value); err == nil && stored.FindPackRange() != nil {
+		extents, packedBytes = []extent.Extent{stored.FindPackRange().Pack}, stored.Size
+	}
 	locations := make([]ExtentLocation, len(extents))
 	var inspections errgroup.Group
 	inspections.SetLimit(inspectConcurrency)
 	for index, e := range extents {
 		inspections.Go(func() error {
-			location := ExtentLocation{ID: fmt.Sprintf("%x", e.ID[:]), Size: e.Size, DataShards: e.DataShards}
+			location := ExtentLocation{ID: fmt.Sprintf("%x", e.ID[:]), Size: e.Size, DataShards: e.DataShards, PackedBytes: packedBytes}
 			set := e.ResolveSet(s.options.References.LocateInitialSet(key.Name))
 			if set != key.Set {
 				location.FormerSet = &set

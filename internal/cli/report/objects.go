@@ -62,6 +62,9 @@ func describeData(location admin.ObjectLocation) string {
 		return "the extent list is unreadable: " + location.ExtentsError
 	case location.SizeError != "":
 		return location.SizeError
+	case len(location.Extents) > 0 && location.Extents[0].PackedBytes > 0:
+		pack := location.Extents[0]
+		return fmt.Sprintf("%s in a pack of %s, readable from any %d shards", formatBytes(pack.PackedBytes), formatBytes(pack.Size), pack.DataShards)
 	case len(location.Extents) > 0:
 		size, dataShards := int64(0), 0
 		for _, extent := range location.Extents {

@@ -13,6 +13,8 @@ const (
 	// The rows of an object need format.Version5.
 	KindVersion       Kind = 'V'
 	KindDataReference Kind = 'D'
+	// KindPack needs format.Version5.
+	KindPack Kind = 'X'
 
 	KindBucket    Kind = 'B'
 	KindScope     Kind = 'S'
@@ -45,6 +47,7 @@ const (
 	VersionFields       // bucket, key and version ID
 	DataReferenceFields // bucket, key, data ID and version ID
 	LaneFields          // no bucket, the number of a lane as the key, and any suffix
+	PackFields          // set and data ID
 )
 
 // ReserveUse selects the writes that may use the reserve of a full disk: each step by which a full cluster
@@ -69,7 +72,7 @@ type Properties struct {
 	// the same set is open. This is how a bucket's deletion excludes writes without a bucket lookup per write.
 	IsScoped bool
 	Reserve  ReserveUse
-	// HoldsData means that the record can own extents, and counts toward the usage of its bucket.
+	// HoldsData means that the record can own extents, and counts toward the usage of its bucket if it has one.
 	HoldsData bool
 	// IsRow means that the record has no lock, and is stored marked by a commit of its object's record.
 	IsRow bool
@@ -85,6 +88,8 @@ var kindTable = [256]Properties{
 
 	KindVersion:       {Description: "version", Fields: VersionFields, HasSlot: true, HoldsData: true, IsRow: true},
 	KindDataReference: {Description: "data reference of version", Fields: DataReferenceFields, HasSlot: true, IsRow: true},
+
+	KindPack: {Description: "pack", Fields: PackFields, Reserve: ReserveForAllWrites, HoldsData: true},
 
 	KindBucket:    {Description: "bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForReplacements},
 	KindScope:     {Description: "scope of bucket", Fields: BucketField, Reserve: ReserveForAllWrites},

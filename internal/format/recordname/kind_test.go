@@ -38,6 +38,7 @@ func TestNamesFollowTheRowOfTheirKind(t *testing.T) {
 			UploadFields: ref.FormatName(KindUpload)[1:], PartFields: ref.FormatPartName(7)[1:],
 			VersionFields: FormatVersion(objectName, versionID)[1:], DataReferenceFields: FormatDataReference(objectName, "\x00\x00345678", versionID)[1:],
 			LaneFields: FormatLanePrefix(KindOutboxSegment, 3)[1:] + "suffix",
+			PackFields: PackRef{Set: 3}.FormatName()[1:],
 		}[properties.Fields]
 		parsed, isValid := Parse(name)
 		require.True(t, isValid, "name=%q", name)

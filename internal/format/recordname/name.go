@@ -32,6 +32,7 @@ type Name struct {
 	UploadRef
 	PartNumber int
 	VersionID  revisioned.Revision
+	Pack       PackRef
 }
 
 // Parse parses a record name or the owner bytes of an extent. It reports
@@ -49,6 +50,9 @@ func Parse(recordName string) (Name, bool) {
 		return Name{Kind: kind}, len(recordName) == 1
 	case BucketField:
 		return name, !hasKey
+	case PackFields:
+		pack, isValid := parsePack(recordName)
+		return Name{Kind: kind, Pack: pack}, isValid
 	case ObjectFields:
 		name.Key = rest
 		return name, hasKey
@@ -88,6 +92,8 @@ func (n Name) String() string {
 		return fmt.Sprintf("%s %d of upload %q of %q", properties.Description, n.PartNumber, n.UploadID, path)
 	case VersionFields, DataReferenceFields:
 		return fmt.Sprintf("%s %s of %q", properties.Description, FormatVersionID(n.VersionID), path)
+	case PackFields:
+		return fmt.Sprintf("%s %x of set %d", properties.Description, n.Pack.DataID, n.Pack.Set)
 	default:
 		return fmt.Sprintf("record of unlisted kind %q", byte(n.Kind))
 	}

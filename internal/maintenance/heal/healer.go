@@ -12,6 +12,7 @@ import (
 	"skerry/internal/maintenance/erase"
 	"skerry/internal/maintenance/gc"
 	"skerry/internal/maintenance/local"
+	"skerry/internal/maintenance/pack"
 	"skerry/internal/maintenance/repair"
 	"skerry/internal/maintenance/sweep"
 	"skerry/internal/maintenance/transcode"
@@ -30,6 +31,7 @@ type healer struct {
 	collector *gc.Collector
 	expirer   *gc.Expirer
 	eraser    *erase.Eraser
+	packer    *pack.Packer
 
 	// failures belong to the tasks that find or repair damage. The others affect only free space.
 	failures []*worker.Failure
@@ -58,6 +60,7 @@ func startHealer(d *local.Disk, settings Settings, requests *sweep.Requests) *he
 		collector: collector,
 		expirer:   &gc.Expirer{Disk: d, UploadExpiry: settings.UploadExpiry, TombstoneAge: settings.TombstoneAge},
 		eraser:    erase.New(repairer, finder, settings.ErasureLimit),
+		packer:    pack.New(d, settings.Packs),
 		progress:  progressTracker{doneCost: stored.GetDoneCost()},
 		isRebuild: stored.IsRebuild,
 		cancel:    cancel,
@@ -77,6 +80,8 @@ func startHealer(d *local.Disk, settings Settings, requests *sweep.Requests) *he
 		{Name: "search for moved extents", Owner: fair.Collection, Step: gc.NewForeignFinder(finder).RunStep},
 		{Name: "garbage collection", Owner: fair.Collection, Step: collector.RunStep},
 		{Name: "transcoding", Step: transcode.New(d, transcodePolicy).RunStep},
+		{Name: "packing", Owner: fair.Move, Step: h.packer.RunPackingStep},
+		{Name: "compaction of packs", Owner: fair.Move, Step: h.packer.RunCompactionStep},
 		{Name: "upload expiry", Owner: fair.Expiry, Step: h.expirer.RunExpiryStep},
 		{Name: "tombstone purge", Owner: fair.Purge, Step: h.expirer.RunPurgeStep},
 		{Name: "erasure of log segments", Owner: fair.System, Step: h.eraser.RunLogStep},

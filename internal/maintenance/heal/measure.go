@@ -176,6 +176,7 @@ func (h *healer) getStatus() Status {
 		PurgedTombstones: h.expirer.PurgedTombstones.Load(),
 		DeadAge:          h.eraser.GetDeadAge(),
 	}
+	status.Packs = h.packer.GetStats()
 	status.UnrepairableCount, status.Unrepairable = h.listUnrepairable()
 	return status
 }

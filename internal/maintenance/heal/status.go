@@ -3,6 +3,7 @@ package heal
 import (
 	"time"
 
+	"skerry/internal/maintenance/pack"
 	"skerry/internal/maintenance/sweep"
 )
 
@@ -46,6 +47,7 @@ type Status struct {
 	Unrepairable      []UnrepairableObject `json:"unrepairable,omitempty"`
 	Sweep             sweep.Status         `json:"sweep"`
 	Space             SpaceStatus          `json:"space"`
+	Packs             pack.Stats           `json:"packs,omitzero"`
 }
 
 // UnrepairableObject is an object whose local shard could not be rebuilt.

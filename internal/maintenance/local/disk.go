@@ -20,6 +20,7 @@ import (
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/pace"
+	"skerry/internal/object/pack"
 	"skerry/internal/object/reference"
 	"skerry/internal/storage/disk"
 )
@@ -33,6 +34,7 @@ type Services struct {
 	Extents       *extentclient.Client
 	Reconstructor *extentrepair.Reconstructor
 	References    *reference.Tracker
+	Packs         *pack.Store
 	// ExpireUploads aborts the uploads of set that have received no part for maxIdle.
 	ExpireUploads func(ctx context.Context, set int, maxIdle time.Duration) (expiredCount int, err error)
 	// ResolveReceipts decides the interrupted completions of set.

@@ -66,6 +66,12 @@ func (d *Disk) FindServingDisks() (serving diskset.Mask) {
 	return serving & d.Set.ResponsivePositions()
 }
 
+// IsSetComplete reports whether every disk can store a shard, and no rebuild needs the disks' time.
+func (d *Disk) IsSetComplete() bool {
+	usable := d.FindServingDisks() & d.Set.WritablePositions() &^ d.FindLostDisks()
+	return usable == d.Set.AllPositions() && d.IsVoting()
+}
+
 // RunSetStateStep reports the state of the set's disks to the pacer.
 func (d *Disk) RunSetStateStep(context.Context) (time.Duration, error) {
 	d.Pacer.ObserveSet(d.Set.Index, pace.SetState{LostDiskCount: d.FindLostDisks().Count(), IsRotating: d.IsSetRotating(), Disk: d.Store})

@@ -70,7 +70,7 @@ func New(d *local.Disk, policy Policy) *Transcoder {
 
 // RunStep transcodes the objects of one page of the index. One that fails is left to the next pass.
 func (t *Transcoder) RunStep(ctx context.Context) (time.Duration, error) {
-	if !t.isSpaceNeeded() || !t.isSetComplete() {
+	if !t.isSpaceNeeded() || !t.IsSetComplete() {
 		return idleInterval, nil
 	}
 	ctx = fair.WithOwner(ctx, fair.Move)
@@ -92,7 +92,7 @@ func (t *Transcoder) RunStep(ctx context.Context) (time.Duration, error) {
 		if !t.canShrink(extents) || !t.reserveSpace(ctx, extent.SumSizes(extents)) {
 			continue
 		}
-		for !t.isSetComplete() {
+		for !t.IsSetComplete() {
 			if !clock.Sleep(ctx, idleInterval) {
 				return 0, ctx.Err()
 			}
@@ -118,12 +118,6 @@ func (t *Transcoder) RunStep(ctx context.Context) (time.Duration, error) {
 func (t *Transcoder) isSpaceNeeded() bool {
 	stats := t.Store.Stats()
 	return float64(stats.CapacityBytes-stats.FreeBytes) >= t.policy.MinUsedRatio*float64(stats.CapacityBytes)
-}
-
-// isSetComplete reports whether every disk can store a shard, and no rebuild needs the disks' time.
-func (t *Transcoder) isSetComplete() bool {
-	usable := t.FindServingDisks() & t.Set.WritablePositions() &^ t.FindLostDisks()
-	return usable == t.Set.AllPositions() && t.IsVoting()
 }
 
 func (t *Transcoder) isCandidate(name string, revisions []revisioned.Record) bool {

@@ -95,6 +95,9 @@ func (o *ObjectRecord) RequireUnchanged() record.Condition {
 
 // EncodeDataIDs returns the record.Version.DataIDs of o.
 func (o *ObjectRecord) EncodeDataIDs() (dataIDs string, err error) {
+	if o.PartCount > 0 && o.FindPackRange() != nil {
+		return string(o.UploadDataID[:]), nil // The takeover of a completion finds the version by it.
+	}
 	extents, err := o.ListExtents()
 	isListed := map[extent.DataID]bool{}
 	for _, e := range extents {
@@ -111,7 +114,7 @@ func (o *ObjectRecord) ParseExtentMap() (ExtentMap, error) {
 	return ParseExtentMap(o.Content, o.PartCount, o.Checksum.Algorithm)
 }
 
-// ListExtents returns the extents of o in order, and none for an inline object.
+// ListExtents returns the extents of o in order, and none for an inline or packed object.
 func (o *ObjectRecord) ListExtents() ([]extent.Extent, error) {
 	if !o.HasExtentMap {
 		return nil, nil

@@ -152,13 +152,16 @@ func (t *Tracker) ImportRecord(ctx context.Context, recordName string, known rec
 	}
 	target := t.describeRecord(recordName)
 	value, err := t.writer.rewriteRecord(ctx, target.Key, known)
-	_, extents, err := decodeExtents(value, err)
+	stored, extents, err := decodeExtents(value, err)
+	if packed := stored.FindPackRange(); packed != nil {
+		extents = []extent.Extent{packed.Pack}
+	}
 	mayHaveOlderVersions := value.Head != nil && value.Head.MayHaveOlderVersions
 	return mayHaveOlderVersions || t.writer.hasForeignExtents(target, t.writer.LocateServingSet(target), extents), err
 }
 
 // RelocateRecord replaces each extent of a record or its versions that is in another set by a copy in the
-// record's parent. Clients see no change. It calls admitCopy before each piece of a copy.
+// record's parent. That unpacks a packed object. Clients see no change. It calls admitCopy before each piece of a copy.
 // With streamBytes, which must have room for MaxStreamBytes, it copies several extents at once.
 func (t *Tracker) RelocateRecord(ctx context.Context, recordName string, admitCopy AdmitCopy, streamBytes *semaphore.Weighted) error {
 	if err := t.yieldToCompletion(ctx, recordName); err != nil {
@@ -179,6 +182,11 @@ func (t *Tracker) relocateVersion(ctx context.Context, target Target, id record.
 	err = recordio.RetryOnConflict(ctx, func() error {
 		for {
 			stored, extents, err := decodeExtents(t.records.GetVersion(ctx, r.target.Key, id, true))
+			if packed := stored.FindPackRange(); err == nil && packed != nil && packed.Pack.Set != r.target.Key.Set {
+				hadForeign = true
+				admitCopy(ctx, stored.Size)
+				return t.unpackVersion(ctx, target.Key.Name, &stored)
+			}
 			if err != nil || !t.writer.hasForeignExtents(r.target, r.target.Key.Set, extents) {
 				return err
 			}

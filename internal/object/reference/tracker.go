@@ -49,7 +49,7 @@ func (t *Tracker) LocateInitialSet(recordName string) int {
 }
 
 // CheckReferences reports whether a record references each of shards, whose
-// parents must be one object or its parts. Without rewrite, false is only a hint.
+// parents must be one object or its parts, or one pack. Without rewrite, false is only a hint.
 // With rewrite, false is final for a shard that was quarantined before the call. The records are those
 // of the set that owns the key now, wherever the shards are.
 func (t *Tracker) CheckReferences(ctx context.Context, shards []disk.ExtentInfo, rewrite bool) ([]bool, error) {
@@ -58,10 +58,13 @@ func (t *Tracker) CheckReferences(ctx context.Context, shards []disk.ExtentInfo,
 	}
 	parent, _ := recordname.Parse(string(shards[0].Parent))
 	objectKey := t.LocateObject(parent.Bucket, parent.Key)
+	if parent.Kind == recordname.KindPack {
+		objectKey = codec.LocatePack(parent.Pack)
+	}
 	var partNames []string
 	for _, shard := range shards {
 		name, isValid := recordname.Parse(string(shard.Parent))
-		if !isValid || !name.Kind.GetProperties().HoldsData || name.Bucket != parent.Bucket || name.Key != parent.Key {
+		if !isValid || !name.Kind.GetProperties().HoldsData || name.Bucket != parent.Bucket || name.Key != parent.Key || name.Pack != parent.Pack {
 			return nil, fmt.Errorf("parent %q is not record %q or one of its parts: %w", shard.Parent, objectKey.Name, wire.ErrMalformed)
 		}
 		if name.Kind == recordname.KindPart {

@@ -137,6 +137,9 @@ func (w *Writer) WriteObject(ctx context.Context, target Target, stored *codec.O
 	if err := stored.CheckExtentSizes(); err != nil {
 		return time.Time{}, fmt.Errorf("write record %q: %w", target.Key.Name, err)
 	}
+	if !target.KeepModTime && stored.FindPackRange() != nil {
+		panic(fmt.Sprintf("write of key=%q would pass a pack reference to a new version, which the pack's manifest does not list", target.Key.Name))
+	}
 	var records recordio.Writer = w.records
 	if target.ClientWrite != nil {
 		records = w.outbox.NewWriter(target.ClientWrite, stored.Size)

@@ -92,6 +92,7 @@ func NewConfig(t testing.TB, options Options) *config.Config {
 			SweepCycle: options.Heal.SweepCycle, GarbageGrace: options.Heal.GarbageGrace,
 			UploadExpiry: options.Heal.UploadExpiry, TombstoneAge: options.Heal.TombstoneAge,
 			ErasureLimit: options.Heal.ErasureLimit,
+			PackAge:      options.Heal.Packs.MinAge,
 		},
 		// A fixed placement key puts each key in the same set in every run.
 		Layout:  config.Layout{Parity: options.ParityCount, PlacementKey: strings.Repeat("0", 32)},
@@ -154,7 +155,7 @@ func (c *Cluster) Restart(index int) {
 	options := server.NodeOptions{
 		Config: c.Config, Self: index, Logger: c.options.Logger.With("server", index),
 		Listener: listener, Dial: c.Network.Dialer(c.Address(index)),
-		Store: disk.Options{FS: c.FS(index), SegmentSize: SegmentSize},
+		Store: disk.Options{FS: c.FS(index), SegmentSize: SegmentSize}, PackPolicy: c.options.Heal.Packs,
 	}
 	if c.options.IsSparse {
 		options.Store.FS = sparsefs.Wrap(options.Store.FS)
