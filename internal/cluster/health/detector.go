@@ -104,6 +104,13 @@ func (d *Detector) GetState(peer int) State {
 // IsResponsive is GetState(peer).IsResponsive(), without reading a clock.
 func (d *Detector) IsResponsive(peer int) bool { return d.getPeer(peer).getState().IsResponsive() }
 
+// KeepsKeys reports whether peer is responsive, or is Slow but has not given up its keys. Servers
+// disagree about which peer is Slow, so that alone must not give a key a second holder.
+func (d *Detector) KeepsKeys(peer int) bool {
+	state := d.getPeer(peer)
+	return state.getState().IsResponsive() || state.getState() == Slow && !state.isInSlowStart.Load()
+}
+
 // CountUnresponsive returns how often peer has stopped being responsive.
 func (d *Detector) CountUnresponsive(peer int) uint64 {
 	return d.getPeer(peer).unresponsiveCount.Load()

@@ -71,7 +71,7 @@ func (c *call[T]) send(owner fair.Owner, method rpc.Method, decode func(transpor
 	}, head, data)
 }
 
-// wait fails when the holder becomes unresponsive. With reportsSilence it may return errSilent, and can then be repeated.
+// wait fails when the holder loses its keys. With reportsSilence it may return errSilent, and can then be repeated.
 func (c *call[T]) wait(ctx context.Context, reportsSilence bool) (T, error) {
 	ticker := time.NewTicker(holderCheckInterval)
 	defer ticker.Stop()
@@ -94,7 +94,7 @@ func (c *call[T]) wait(ctx context.Context, reportsSilence bool) (T, error) {
 		}
 		switch {
 		case len(c.results) > 0:
-		case c.canFailOver && !c.transport.Health().IsResponsive(c.server):
+		case c.canFailOver && !c.transport.Health().KeepsKeys(c.server):
 			return nil, fmt.Errorf("holder server=%d is unresponsive", c.server)
 		case reportsSilence && c.transport.CountReceivedBytes(c.server) == byteCount:
 			return nil, errSilent

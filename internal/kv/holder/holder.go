@@ -23,7 +23,6 @@ import (
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/message"
-	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
 )
@@ -100,14 +99,9 @@ func (h *Holder) routeForward(caller *transport.Request, submit func(*keyState, 
 		h.workers.Go(func() { h.serveUnlockedRead(set, op) })
 		return
 	}
-	if op.RelayTargets != 0 {
-		// The preferred holder may respond to this server although not to the
-		// gateway. Two holders would revoke each other's lock.
-		preferred := protocol.SelectHolder(protocol.HashKey(set.Index, op.Key.Name), set.ResponsivePositions())
-		if preferred != set.Position && op.RelayTargets.Has(preferred) {
-			h.workers.Go(func() { forward.Relay(caller, set, preferred, op.Request) })
-			return
-		}
+	if target, found := forward.FindRelayTarget(set, &op.Request); found {
+		h.workers.Go(func() { forward.Relay(caller, set, target, op.Request) })
+		return
 	}
 	submit(h.getKeyState(set, op.Key), op)
 }
