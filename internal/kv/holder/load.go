@@ -11,6 +11,7 @@ import (
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/revisioned"
+	"skerry/internal/kv/forward"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -48,11 +49,21 @@ func (k *keyState) loadAndAnswer(held *heldLock, state *record.State, op *operat
 		isShareable := ctx.Err() == nil
 		return loadResult{state: loaded, err: err}, isShareable
 	})
-	if err = errors.Join(err, result.err); err != nil {
+	switch err = errors.Join(err, result.err); {
+	case err == nil:
+		k.answerOperations(held, result.state, []*operation{op})
+	case op.Kind == forward.Read && errors.Is(err, errcode.NewerRevision) && k.hasOverwritten(state):
+		k.submit(op)
+	default:
 		op.fail(err)
-		return
 	}
-	k.answerOperations(held, result.state, []*operation{op})
+}
+
+// hasOverwritten reports whether this holder has a newer committed revision than state. A load of state may then fail
+// under a valid lock. A new lock would lose the newer Data, so that the next load of a busy key would fail in the same way.
+func (k *keyState) hasOverwritten(state *record.State) bool {
+	_, current := k.getCurrent()
+	return current != nil && current.Revision.Compare(state.Revision) > 0
 }
 
 // loadCommittedData is loadData for a committed revision, and caches the result.
@@ -119,7 +130,7 @@ func (k *keyState) loadData(ctx context.Context, held *heldLock, state *record.S
 	loaded, err := k.holder.fetchRevision(ctx, record.Key{Set: held.dataSet, Name: k.key.Name}, state.Revision, k.planLoad(held))
 	// The gateway's next attempt then finds the revision again, whose set may have dropped it after a move.
 	mayBeMissing := errors.Is(err, quorum.ErrNoQuorum) || errors.Is(err, errcode.NewerRevision)
-	if mayBeMissing {
+	if mayBeMissing && !k.hasOverwritten(state) {
 		held.isBroken.Store(true)
 	}
 	return loaded, err
