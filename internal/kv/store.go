@@ -14,6 +14,7 @@ import (
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/replica"
 	"skerry/internal/kv/sendtime"
+	"skerry/internal/storage/bodycache"
 )
 
 const (
@@ -29,6 +30,8 @@ type Options struct {
 	Replicas  *replica.Registry
 	// CacheBytes bounds cached locks and data. The default is 512 MiB.
 	CacheBytes int64
+	// BodyCache is nil if the server has no flash.
+	BodyCache *bodycache.Cache
 	// ScanBytes is client.Options.ScanBytes.
 	ScanBytes int64
 	// TombstoneAge is the minimum age of a purged tombstone.
@@ -58,7 +61,7 @@ func NewStore(options Options) *Store {
 		Client:   gateway,
 		Refusals: refusals,
 		Intents:  intent.NewRegistry(options.Transport),
-		Holder:   holder.New(options.Transport, options.Locks, options.Replicas, gateway, cacheBytes-clientCacheBytes),
+		Holder:   holder.New(options.Transport, options.Locks, options.Replicas, gateway, cacheBytes-clientCacheBytes, options.BodyCache),
 	}
 }
 

@@ -29,7 +29,7 @@ func (n *Node) NewHTTPHandler(cluster *config.Config, logger *slog.Logger) http.
 	n.Admin.RegisterRoutes(internalRoutes)
 	internalRoutes.Handle("GET "+metrics.Path, n.Admin.RequireRole(access.Monitor, metrics.NewHandler(metrics.Sources{
 		Recorder: n.Metrics, Admin: n.Admin, Audit: n.Audit, Admission: n.Admission, Transport: n.Transport,
-		Locks: n.Locks, Records: n.Records, Extents: n.Extents, Outbox: n.Outbox,
+		Locks: n.Locks, Records: n.Records, Extents: n.Extents, Outbox: n.Outbox, BodyCache: n.BodyCache,
 		ExtentFetcher: n.ExtentFetcher, ExtentServer: n.ExtentServer, Reconstructor: n.Reconstructor,
 	}, logger)))
 	internalRoutes.Handle(console.Path,

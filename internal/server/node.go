@@ -52,6 +52,7 @@ import (
 	objectpack "skerry/internal/object/pack"
 	"skerry/internal/object/reference"
 	"skerry/internal/storage/blockingfs"
+	"skerry/internal/storage/bodycache"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/localdisk"
 	"skerry/internal/storage/volume"
@@ -106,6 +107,7 @@ type Node struct {
 	Sets          *quorum.Sets
 	Replicas      *replica.Registry
 	Records       *kv.Store
+	BodyCache     *bodycache.Cache // nil without flash
 	Extents       *extentclient.Client
 	ExtentFetcher *fetch.Fetcher
 	ExtentServer  *extentserver.Server
@@ -165,7 +167,10 @@ func NewNode(options NodeOptions) (*Node, error) {
 	}
 	n.Layout.AddPreparer(n.Transport.SetLayout)
 	n.Upgrade.InformPeers = n.Transport.InformPeers
+	options.Store.FlashSpace = volume.NewSpace()
+	n.BodyCache = startBodyCache(options, options.Store.FlashSpace, n.Gate)
 	if err := n.createServices(options); err != nil {
+		n.BodyCache.Close()
 		n.Transport.Close()
 		return nil, err
 	}
@@ -274,6 +279,7 @@ func (n *Node) createServices(options NodeOptions) (err error) {
 	}.ApplyDefaults()
 	n.Records = kv.NewStore(kv.Options{
 		Transport: n.Transport, Locks: n.Locks, Replicas: n.Replicas, CacheBytes: int64(cluster.Memory.ObjectCache),
+		BodyCache:    n.BodyCache,
 		ScanBytes:    int64(cluster.Memory.RequestBuffers),
 		TombstoneAge: healSettings.TombstoneAge,
 	})
@@ -324,7 +330,6 @@ func (n *Node) createDiskManager(options NodeOptions) {
 	owner.Layout = n.Layout
 	options.Store.MasterKeys = options.Config.ListEncryptionKeys()
 	options.Store.FlashDirectory = options.Config.Servers[owner.Index].FlashDirectory
-	options.Store.FlashSpace = volume.NewSpace()
 	options.Store.Media = cmp.Or(options.Store.Media, options.Config.Servers[owner.Index].Media)
 	options.Store.RequireEncryption = options.Config.RequireEncryption
 	n.indexCache = pebble.NewCache(
@@ -390,6 +395,7 @@ func (n *Node) Close() {
 	n.ExtentServer.Close()
 	n.ExtentFetcher.Close()
 	n.Records.Close()
+	n.BodyCache.Close()
 	n.Replicas.Close()
 	n.Locks.Close()
 	n.indexCache.Unref()

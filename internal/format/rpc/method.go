@@ -68,6 +68,11 @@ const (
 	GrantRecordCredit Method = 51
 )
 
+// A holder's copy of a body for the cache of its substitute, in package kv/holder.
+const (
+	OfferBody Method = 55
+)
+
 // Extent shards, in package extent.
 const (
 	WriteShard       Method = 60

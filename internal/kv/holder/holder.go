@@ -25,6 +25,7 @@ import (
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
+	"skerry/internal/storage/bodycache"
 )
 
 const (
@@ -44,7 +45,8 @@ type Holder struct {
 
 	partitionLocks growing.Array[partitionLock] // by set
 	keys           *lru.Cache[record.Key, *keyState]
-	bodies         *bodyCache // nil if the cache is small
+	bodies         *bodyCache       // nil if the cache is small
+	flashBodies    *bodycache.Cache // nil without flash
 	loads          *combine.Group[loadKey, loadResult]
 	ended          endedWrites
 	workers        worker.Pool
@@ -54,7 +56,7 @@ type Holder struct {
 }
 
 // New registers the holder's methods on t. cacheBytes bounds its cached locks and data.
-func New(t *transport.Transport, locks *lock.Manager, replicas *replica.Registry, rows RowIndex, cacheBytes int64) *Holder {
+func New(t *transport.Transport, locks *lock.Manager, replicas *replica.Registry, rows RowIndex, cacheBytes int64, flashBodies *bodycache.Cache) *Holder {
 	sets := replicas.Sets()
 	keyCacheBytes, bodies := divideCache(cacheBytes)
 	h := &Holder{
@@ -69,6 +71,8 @@ func New(t *transport.Transport, locks *lock.Manager, replicas *replica.Registry
 		loads:    combine.NewGroup[loadKey, loadResult](1, maxSharedLoadDelay),
 		ended:    endedWrites{oldestPending: map[uint64]uint64{}},
 	}
+	h.flashBodies = flashBodies
+	t.Handle(rpc.OfferBody, h.handleOfferBody)
 	t.Handle(rpc.Forward, func(caller *transport.Request) { h.routeForward(caller, (*keyState).submit) })
 	t.Handle(rpc.ForwardBundle, h.handleForwardBundle)
 	t.Handle(rpc.RevokeLock, h.handleRevoke)

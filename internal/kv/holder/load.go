@@ -75,6 +75,7 @@ func (k *keyState) loadCommittedData(ctx context.Context, held *heldLock, state 
 	if err != nil {
 		return nil, err
 	}
+	k.holder.storeOnFlash(k.key, &loaded.Value)
 	if k.publishData(held, loaded) {
 		k.chargeCache(loaded)
 	}
@@ -122,10 +123,9 @@ func (k *keyState) loadForRewrite(held *heldLock, batch []*operation) (*record.S
 
 // loadData returns state, the revision that held found, with its Data.
 func (k *keyState) loadData(ctx context.Context, held *heldLock, state *record.State) (*record.State, error) {
-	if data := k.holder.bodies.findData(k.key, &state.Value); data != nil {
-		loaded := *state
-		loaded.SetStoredData(data)
-		return &loaded, nil
+	if loaded := k.holder.findCachedBody(k.key, state); loaded != nil {
+		k.wasRead.Store(true)
+		return loaded, nil
 	}
 	loaded, err := k.holder.fetchRevision(ctx, record.Key{Set: held.dataSet, Name: k.key.Name}, state.Revision, k.planLoad(held))
 	// The gateway's next attempt then finds the revision again, whose set may have dropped it after a move.

@@ -162,9 +162,13 @@ func (k *keyState) answerOperation(held *heldLock, state *record.State, op *oper
 	case !state.Exists:
 		reply.Err = record.ErrNotFound
 	}
+	isBodyRead := op.Kind == forward.Read && op.needsData(state)
 	if op.hasLostUpdate() {
 		k.answerConflict(op, reply, state)
 	} else {
 		op.answer(reply, state)
+	}
+	if isBodyRead {
+		k.countBodyRead(state)
 	}
 }

@@ -3,6 +3,7 @@ package holder
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -33,6 +34,8 @@ type keyState struct {
 	holder *Holder
 	set    *quorum.Set
 	key    record.Key
+	// wasRead is set once the key's body has been read, and isOffered once its substitute holder was sent it.
+	wasRead, isOffered atomic.Bool
 
 	mutex       sync.Mutex
 	lock        *heldLock // changed by the worker, or while there is none
