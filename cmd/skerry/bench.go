@@ -57,6 +57,7 @@ type benchRunCommand struct {
 	RangeSize       bench.Size      `group:"Data" default:"64KiB" help:"Bytes read by a range request."`
 	AuditKeys       int             `group:"Data" default:"20000" help:"Maximum number of created keys to read back after the run."`
 	Seed            uint64          `group:"Data" help:"Seed of key popularity and operation order; new for each run by default."`
+	ZipfExponent    float64         `group:"Data" placeholder:"FLOAT" help:"Skew of the popularity of the indexes in pipeline and get-popular; 0.99 by default."`
 	SeededObjects   int             `group:"Data" placeholder:"INT" help:"Use this many objects that test/harddisk has written to the disks, instead of loaded objects and files."`
 	DataSeed        uint64          `group:"Data" help:"Seed of those objects."`
 	OnlyDisk        string          `group:"Data" placeholder:"SERVER:PATH" help:"With --phase load and --config, write only the keys that have shards on this disk."`
@@ -89,7 +90,7 @@ func (c *benchRunCommand) Run(ctx context.Context) (err error) {
 		Rate: c.Rate, ClientCount: c.Clients, MaxInFlight: c.MaxInFlight, MaxOperations: c.MaxOperations,
 		WarmUp: c.WarmUp, Duration: c.Duration, AttemptCount: c.Attempts, Timeout: c.Timeout,
 		ProcessIndex: c.ProcessIndex, ProcessCount: c.ProcessCount, Windows: c.Window, ServerPIDs: c.ServerPID,
-		Seeded: seeded.Set{Count: c.SeededObjects, Seed: c.DataSeed},
+		Seeded: seeded.Set{Count: c.SeededObjects, Seed: c.DataSeed}, ZipfExponent: c.ZipfExponent,
 	}
 	if c.StartAt != 0 {
 		options.StartTime = time.Unix(c.StartAt, 0)

@@ -6,6 +6,7 @@ import http.client
 import itertools
 import json
 import os
+import re
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -109,8 +110,9 @@ class Client:
 
     def scrape_server(self, index: int) -> None:
         start_time = time.time()
-        is_answered = self.fetch_page(index, "/-/metrics") is not None
-        self.events.add_event("scrape", server=index, seconds=time.time() - start_time, is_answered=is_answered)
+        page = self.fetch_page(index, "/-/metrics")
+        body_cache = {name: float(value) for name, value in re.findall(r"(?m)^skerry_body_cache_(\w+)\S* (\S+)$", page or "")}
+        self.events.add_event("scrape", server=index, seconds=time.time() - start_time, is_answered=page is not None, body_cache=body_cache)
 
     @contextlib.contextmanager
     def run_monitoring(self, first_scrape_time: float) -> Iterator[None]:

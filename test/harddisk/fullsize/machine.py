@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import shutil
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -16,6 +17,8 @@ from fullsize.setup import DISK_BYTES, FULL_MEMORY_BYTES, Event, EventLog, Setup
 
 # The emulator keeps an uncompressed index and some writes in memory, and the rest in a temporary file.
 FULL_EMULATOR_MEMORY_BYTES = 18 * 10**9
+# With flash it holds no index, but what a rebuild writes.
+FLASH_EMULATOR_SCALE = 0.75
 # The buffers of a server depend on the request rate and the rebuild, and not on the number of records.
 UNSCALED_MEMORY_BYTES = 500 * 10**6
 STOP_TIMEOUT_SECONDS = 120
@@ -37,6 +40,7 @@ class SeededDisk:
 
     def __init__(self, cleanup: contextlib.ExitStack, name: str, mount_point: Path, tools: Path, directories: tuple[Path, Path], scale: float) -> None:
         work_directory, output_directory = directories
+        self.scale = scale
         self.name, self.mount_point, self.cleanup = name, mount_point, cleanup.enter_context(contextlib.ExitStack())
         flags = [f"-size={DISK_BYTES}", f"-memory={round(FULL_EMULATOR_MEMORY_BYTES * scale)}", f"-overflow={work_directory / name}.overflow"]
         flags.append(f"-trace={output_directory / name}.trace.gz")
@@ -68,6 +72,12 @@ class SeededDisk:
 class Machine:
     def __init__(self, cleanup: contextlib.ExitStack, setup: Setup, events: EventLog, disks: dict[int, SeededDisk], memory_ratio: float) -> None:
         self.setup, self.events, self.disks = setup, events, disks
+        self.flash_directories = {index: Path(setup.servers[index].flash) for index in disks if setup.servers[index].flash}
+        for directory in self.flash_directories.values():
+            directory.mkdir(parents=True, exist_ok=True)
+            if any(directory.glob("set*")):
+                raise BenchmarkError(f"flash directory {directory} has the files of another cluster")
+            cleanup.callback(shutil.rmtree, directory)
         self.disk_cleanup = cleanup.enter_context(contextlib.ExitStack())
         self.cgroup = create_memory_cgroup(cleanup) if memory_ratio and disks else None
         self.environment = dict(os.environ)
@@ -116,9 +126,18 @@ class Machine:
         with ThreadPoolExecutor(2) as executor:
             list(executor.map(seed_disk, self.disks))
 
+    def list_flash_tables(self, index: int) -> list[Path]:
+        return list(self.flash_directories[index].glob("*/index/*.sst")) if self.flash_directories else []
+
+    def evict_flash_tables(self) -> None:
+        """Requires that the servers are stopped."""
+        for path in (path for index in self.disks for path in self.list_flash_tables(index)):
+            with path.open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
     def record_disk(self, index: int) -> None:
         disk = self.disks[index]
-        index_bytes = sum(path.stat().st_size for path in (disk.mount_point / "index").glob("*.sst"))
+        index_bytes = sum(path.stat().st_size for path in [*(disk.mount_point / "index").glob("*.sst"), *self.list_flash_tables(index)])
         groups = {directory: disk.find_allocation_group(directory) for directory in ("log", "index")}
         self.events.add_event("disk", name=disk.name, server=index, groups=groups, index_bytes=index_bytes)
 
@@ -171,8 +190,11 @@ class Machine:
         setup, old = self.setup, self.disks[index]
         self.stop_servers([index])
         old.remove()
+        if self.flash_directories:  # The whole server is new.
+            shutil.rmtree(self.flash_directories[index])
+            self.flash_directories[index].mkdir()
         self.disks[index] = SeededDisk(
-            self.disk_cleanup, f"{old.name}-new", old.mount_point, setup.tools, (setup.work_directory, setup.output_directory), setup.scale
+            self.disk_cleanup, f"{old.name}-new", old.mount_point, setup.tools, (setup.work_directory, setup.output_directory), old.scale
         )
         self.set_delay(True, [index])
         self.start_servers([index])
@@ -193,6 +215,16 @@ class Machine:
             if process.has_exited():
                 self.events.add_event("error", text=f"server{index}: {process.create_exit_error()}")
 
+    def read_flash_counters(self, index: int) -> dict[str, float]:
+        """The device's bytes include those of all its other users, and are 0 for tmpfs."""
+        device = self.flash_directories[index].stat().st_dev
+        counters = dict.fromkeys(("device_bytes", "descriptors"), 0.0)
+        with contextlib.suppress(OSError):
+            counters["device_bytes"] = 512 * int(Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()[6])
+        with contextlib.suppress(KeyError, OSError):
+            counters["descriptors"] = len(os.listdir(f"/proc/{self.processes[index].pid}/fd"))
+        return counters
+
     def read_counters(self) -> Event:
         """Processor times are in clock ticks."""
         names = "user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"
@@ -204,5 +236,7 @@ class Machine:
             with contextlib.suppress(KeyError, OSError):
                 fields = Path(f"/proc/{self.processes[index].pid}/stat").read_text().split()
                 servers[index] |= {"ticks": int(fields[13]) + int(fields[14]), "resident_bytes": int(fields[23]) * os.sysconf("SC_PAGESIZE")}
+            if self.flash_directories:
+                servers[index]["flash"] = self.read_flash_counters(index)
         available = re.search(r"MemAvailable: *(\d+)", Path("/proc/meminfo").read_text())
         return {"time": time.time(), "ticks": ticks, "sent_bytes": sent_bytes, "servers": servers, "available_kib": int(available[1]) if available else 0}

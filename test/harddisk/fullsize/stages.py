@@ -55,6 +55,7 @@ class Stages:
 
     def time_start(self, name: str) -> None:
         """Starts the stopped servers, whose page caches are empty."""
+        self.machine.evict_flash_tables()
         self.machine.set_delay(True)
         start_time, timeout_seconds = self.begin_stage(name) - self.barrier.clock_offset, self.options.start_timeout
         with self.record_window(name), ThreadPoolExecutor(1) as executor:
@@ -92,6 +93,9 @@ class Stages:
         self.machine.set_delay(False)
         self.run_closed_loop("verification", "get --clients 16", 3)
         self.warm_caches(self.options.warm_up_seconds)
+        if self.options.flash:  # The cached bodies then come from flash, like most of those of a cache that is days old.
+            self.restart_servers("restart with cached bodies")
+            self.warm_caches(WARM_UP_SECONDS)
         if self.client:
             self.client.fetch_status()
             self.client.send_s3_request("PUT", "", {"lifecycle": ""}, LIFECYCLE_RULE)
@@ -104,6 +108,7 @@ class Stages:
         pauses_server: bool = False,
         begin_healing: Callable[[], None] | None = None,
         load_factor: int = 1,
+        zipf_exponent: str = "0.99",
     ) -> None:
         """The machine of REPLACED_SERVER calls begin_healing at the start of the window."""
         warm_up_time = int(self.begin_stage(name)) + GENERATOR_START_SECONDS
@@ -112,7 +117,7 @@ class Stages:
         with contextlib.ExitStack() as monitoring:
             if self.client:
                 load = f"--rate {load_factor * self.options.rate} --start-at {warm_up_time} --warm-up {WARM_UP_SECONDS}s --duration {seconds}s"
-                generator = self.client.start_generator(name, f"{PIPELINE} --phase run {load} --audit-keys 100 --trace {trace_path}")
+                generator = self.client.start_generator(name, f"{PIPELINE} --phase run {load} --zipf-exponent {zipf_exponent} --audit-keys 100 --trace {trace_path}")
                 if is_monitored:
                     monitoring.enter_context(self.client.run_monitoring(start_time + FIRST_SCRAPE_SECONDS))
             self.barrier.sleep_until(start_time)
@@ -159,8 +164,10 @@ class Stages:
         if not self.options.load_factors:
             self.measure_faults("fault-extents", self.options.repeats)
             return
-        for number, factor in itertools.product(range(1, self.options.repeats + 1), self.options.load_factors):
-            self.measure_pipeline(f"fault-extents-{factor}x-{number}", FAULT_SECONDS, pauses_server=True, load_factor=factor)
+        exponents = self.options.zipf_exponents
+        for number, exponent, factor in itertools.product(range(1, self.options.repeats + 1), exponents, self.options.load_factors):
+            name = f"fault-extents-{factor}x-{f'zipf{exponent}-' if exponent != '0.99' else ''}{number}"
+            self.measure_pipeline(name, FAULT_SECONDS, pauses_server=True, load_factor=factor, zipf_exponent=exponent)
 
     def run_half_index(self) -> None:
         """The main job on servers with so little memory that half of the index fits. Their other caches shrink too."""
