@@ -117,7 +117,9 @@ class Stages:
         with contextlib.ExitStack() as monitoring:
             if self.client:
                 load = f"--rate {load_factor * self.options.rate} --start-at {warm_up_time} --warm-up {WARM_UP_SECONDS}s --duration {seconds}s"
-                generator = self.client.start_generator(name, f"{PIPELINE} --phase run {load} --zipf-exponent {zipf_exponent} --audit-keys 100 --trace {trace_path}")
+                generator = self.client.start_generator(
+                    name, f"{PIPELINE} --phase run {load} --zipf-exponent {zipf_exponent} --audit-keys 100 --trace {trace_path}"
+                )
                 if is_monitored:
                     monitoring.enter_context(self.client.run_monitoring(start_time + FIRST_SCRAPE_SECONDS))
             self.barrier.sleep_until(start_time)
