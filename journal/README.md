@@ -32,6 +32,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Disk: bad sectors, lost entries and exhausted resources](disk-damage.md)
 - [Disk: the CPU time of a commit](disk-commit-cost.md)
 - [Disk: optional flash](disk-flash.md)
+- [Flash: the body cache, and 150 million records](flash-body-cache.md)
 - [Disk: 30 minutes with all background work](disk-long-run.md)
 - [Disk: an overload that sustained itself](disk-overload.md)
 - [Disk: index block size, and 50 million records](disk-index-blocks.md)

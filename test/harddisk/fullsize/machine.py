@@ -1,6 +1,7 @@
 """The servers and emulated disks of one machine."""
 
 import contextlib
+import math
 import os
 import re
 import shutil
@@ -13,12 +14,12 @@ from disks import FORMAT_COMMANDS, Disk
 from processes import BenchmarkError, Process, poll_condition, run_command
 from s3 import send_http_request
 
-from fullsize.setup import DISK_BYTES, FULL_MEMORY_BYTES, Event, EventLog, Setup
+from fullsize.setup import ALLOCATION_GROUP_COUNT, DISK_BYTES, FULL_MEMORY_BYTES, Event, EventLog, Setup
 
 # The emulator keeps an uncompressed index and some writes in memory, and the rest in a temporary file.
 FULL_EMULATOR_MEMORY_BYTES = 18 * 10**9
-# With flash it holds no index, but what a rebuild writes.
-FLASH_EMULATOR_SCALE = 0.75
+# Larger scales need flash. The emulator then holds no index, but what a rebuild writes.
+MAX_EMULATOR_SCALE = 1.2
 # The buffers of a server depend on the request rate and the rebuild, and not on the number of records.
 UNSCALED_MEMORY_BYTES = 500 * 10**6
 STOP_TIMEOUT_SECONDS = 120
@@ -36,17 +37,18 @@ def create_memory_cgroup(cleanup: contextlib.ExitStack) -> Path:
 
 
 class SeededDisk:
-    """An emulated disk of DISK_BYTES with XFS, which ends with the ExitStack cleanup or with remove."""
+    """An emulated disk with XFS and DISK_BYTES for each unit of scale, which ends with the ExitStack cleanup or with remove."""
 
     def __init__(self, cleanup: contextlib.ExitStack, name: str, mount_point: Path, tools: Path, directories: tuple[Path, Path], scale: float) -> None:
         work_directory, output_directory = directories
-        self.scale = scale
         self.name, self.mount_point, self.cleanup = name, mount_point, cleanup.enter_context(contextlib.ExitStack())
-        flags = [f"-size={DISK_BYTES}", f"-memory={round(FULL_EMULATOR_MEMORY_BYTES * scale)}", f"-overflow={work_directory / name}.overflow"]
+        size_factor, memory_bytes = math.ceil(scale), round(FULL_EMULATOR_MEMORY_BYTES * min(scale, MAX_EMULATOR_SCALE))
+        flags = [f"-size={DISK_BYTES * size_factor}", f"-memory={memory_bytes}", f"-overflow={work_directory / name}.overflow"]
         flags.append(f"-trace={output_directory / name}.trace.gz")
         self.emulated = Disk(self.cleanup, tools / "emulator", work_directory / f"{name}.image", "datasheet", flags)
         # The reverse mapping would contradict the flags that xfs_db changes.
-        run_command(*FORMAT_COMMANDS["xfs"].split(), "-m", "rmapbt=0", self.emulated.device)
+        format_command = FORMAT_COMMANDS["xfs"].replace(f"agcount={ALLOCATION_GROUP_COUNT}", f"agcount={ALLOCATION_GROUP_COUNT * size_factor}")
+        run_command(*format_command.split(), "-m", "rmapbt=0", self.emulated.device)
         mount_point.mkdir(parents=True, exist_ok=True)
         self.mount_filesystem()
         self.cleanup.callback(run_command, "umount", "--lazy", mount_point, check=False)
@@ -139,6 +141,8 @@ class Machine:
         disk = self.disks[index]
         index_bytes = sum(path.stat().st_size for path in [*(disk.mount_point / "index").glob("*.sst"), *self.list_flash_tables(index)])
         groups = {directory: disk.find_allocation_group(directory) for directory in ("log", "index")}
+        if self.flash_directories:
+            groups["index"] = -1  # Its group on the disk has other files.
         self.events.add_event("disk", name=disk.name, server=index, groups=groups, index_bytes=index_bytes)
 
     def start_servers(self, indexes: list[int] | None = None) -> None:
@@ -194,7 +198,7 @@ class Machine:
             shutil.rmtree(self.flash_directories[index])
             self.flash_directories[index].mkdir()
         self.disks[index] = SeededDisk(
-            self.disk_cleanup, f"{old.name}-new", old.mount_point, setup.tools, (setup.work_directory, setup.output_directory), old.scale
+            self.disk_cleanup, f"{old.name}-new", old.mount_point, setup.tools, (setup.work_directory, setup.output_directory), setup.scale
         )
         self.set_delay(True, [index])
         self.start_servers([index])
