@@ -396,4 +396,5 @@ The first line of an entry says whether its decision is current, superseded or r
 - [s3fs left objects after a successful rm](bugs/bug-bulk-deletion-errors.md)
 - [A PUT got 507 after the status had shown free space](bugs/full-report-outlasted-status.md)
 - [A client with a wrong clock was refused three times in the simulation](bugs/slow-refusal-of-skewed-client.md)
+- [The simulation damaged the identity file through a hard link](bugs/bit-rot-through-identity-link.md)
 - [Moves of many versions kept the status at healing in the simulation](bugs/moves-of-rows-keep-status-at-healing.md)
