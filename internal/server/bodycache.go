@@ -3,18 +3,17 @@ package server
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/format"
+	"skerry/internal/maintenance/heal"
 	"skerry/internal/storage/blockingfs"
 	"skerry/internal/storage/bodycache"
 	"skerry/internal/storage/volume"
 )
 
 const (
-	maxCachedBodyAge = 30 * 24 * time.Hour
 	// The index of the body cache may take this fraction of memory.object_cache, in addition to it.
 	bodyIndexDivisor  = 8
 	minBodyIndexBytes = 1 << 20
@@ -29,8 +28,9 @@ func startBodyCache(options NodeOptions, flashSpace *volume.Space, gate *format.
 	}
 	return bodycache.Start(bodycache.Options{
 		FS: blockingfs.Wrap(cmp.Or(options.Store.FS, vfs.Default)), FlashDirectory: directory,
-		Secret: slices.Concat(cluster.DeriveStableKey("body cache"), cluster.EncryptionKey),
-		MaxAge: maxCachedBodyAge, MaxIndexBytes: max(int64(cluster.Memory.ObjectCache)/bodyIndexDivisor, minBodyIndexBytes),
+		Secret:           slices.Concat(cluster.DeriveStableKey("body cache"), cluster.EncryptionKey),
+		MaxAge:           heal.Settings{ErasureLimit: cluster.Heal.ErasureLimit}.ApplyDefaults().ErasureLimit,
+		MaxIndexBytes:    max(int64(cluster.Memory.ObjectCache)/bodyIndexDivisor, minBodyIndexBytes),
 		GetReservedBytes: flashSpace.GetLowThreshold,
 		// After a rollback, the previous release would never delete the files.
 		MayWrite: func() bool { return gate.Version() >= format.Version5 },

@@ -304,7 +304,7 @@ func (n *Node) createServices(options NodeOptions) (err error) {
 	services := local.Services{
 		Replicas: n.Replicas, Records: n.Records, Extents: n.Extents, Reconstructor: n.Reconstructor,
 		References: n.References, ExpireUploads: n.expireUploads, ResolveReceipts: n.Uploads.ResolveReceipts,
-		Packs: n.Packs, Pacer: n.Pacer, Logger: logger,
+		BodyCache: n.BodyCache, Packs: n.Packs, Pacer: n.Pacer, Logger: logger,
 	}
 	n.Mover = rebalance.NewSupervisor(services, n.Transport, n.LayoutRecord)
 	n.Healer = heal.NewSupervisor(services, healSettings)

@@ -58,8 +58,10 @@ func (e *Eraser) runPhase(ctx context.Context, j *job) error {
 	case PhaseExtents:
 		return e.finder.CollectGarbage(ctx, j.listPrefixes(), j.addProgress)
 	case PhaseLogs:
+		// The body cache stores no names, so even the request for a prefix empties it.
+		cacheErr := e.BodyCache.Clear(ctx)
 		// The pacer must see the I/O of compaction, which belongs to fair.System.
-		return cmp.Or(e.eraseLog(fair.WithOwner(ctx, fair.System), j), e.awaitReclamation(ctx))
+		return cmp.Or(e.eraseLog(fair.WithOwner(ctx, fair.System), j), e.awaitReclamation(ctx), cacheErr)
 	default:
 		return fmt.Errorf("phase=%q, expected one of %q", j.Phase, ListPhases())
 	}

@@ -22,6 +22,7 @@ import (
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/object/pack"
 	"skerry/internal/object/reference"
+	"skerry/internal/storage/bodycache"
 	"skerry/internal/storage/disk"
 )
 
@@ -39,8 +40,10 @@ type Services struct {
 	ExpireUploads func(ctx context.Context, set int, maxIdle time.Duration) (expiredCount int, err error)
 	// ResolveReceipts decides the interrupted completions of set.
 	ResolveReceipts func(ctx context.Context, set int) error
-	Pacer           *pace.Pacer
-	Logger          *slog.Logger
+	// BodyCache is nil if the server has no flash.
+	BodyCache *bodycache.Cache
+	Pacer     *pace.Pacer
+	Logger    *slog.Logger
 }
 
 // Disk is an open disk of this server.

@@ -44,6 +44,7 @@ func (x *index) allocate(size int64) (err error) {
 	if x.buckets, err = unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS); err != nil {
 		return fmt.Errorf("allocate an index of size=%d: %w", size, err)
 	}
+	_ = unix.Madvise(x.buckets, unix.MADV_HUGEPAGE) // only speeds up the load
 	return nil
 }
 
