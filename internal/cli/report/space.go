@@ -17,6 +17,11 @@ func (d *document) addSpace(space health.SpaceSummary) {
 		text += fmt.Sprintf(", %s dead in the logs", formatBytes(space.DeadLogBytes))
 	}
 	d.addRow("Stored:", text)
+	if packs := space.Packs; packs.PackCount > 0 || packs.PendingBytes > 0 {
+		d.addRow("Packs:", fmt.Sprintf("%s in %s (%s), %s to be packed, %s dead", formatBytes(packs.PackedBytes),
+			formatQuantity(uint64(packs.PackCount), "pack"), formatPercent(float64(packs.PackedBytes)/float64(max(1, packs.PackedBytes+packs.PendingBytes))),
+			formatBytes(packs.PendingBytes), formatBytes(packs.DeadBytes)))
+	}
 }
 
 // FormatErasureProgress describes the running phase of `skerry heal compact` in one line.
@@ -25,6 +30,8 @@ func FormatErasureProgress(progress erase.PhaseProgress) string {
 	switch progress.Phase {
 	case erase.PhaseRecords:
 		activity, amount = "Checking records", formatCount(uint64(progress.DoneCount))
+	case erase.PhasePacks:
+		activity, amount = "Compacting packs", formatQuantity(uint64(progress.DoneCount), "pack")
 	case erase.PhaseExtents:
 		activity, amount = "Collecting extents", formatQuantity(uint64(progress.DoneCount), "shard")
 	case erase.PhaseLogs:

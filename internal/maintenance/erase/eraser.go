@@ -9,6 +9,7 @@ import (
 
 	"skerry/internal/maintenance/gc"
 	"skerry/internal/maintenance/local"
+	"skerry/internal/maintenance/pack"
 	"skerry/internal/maintenance/repair"
 )
 
@@ -16,6 +17,7 @@ import (
 type Eraser struct {
 	*local.Disk
 	repairer *repair.Repairer
+	packer   *pack.Packer
 	finder   *gc.Finder
 	// limit is the time from a deletion to its erasure that the schedule must not exceed.
 	limit     time.Duration
@@ -28,10 +30,10 @@ type Eraser struct {
 	jobs    map[string]*job
 }
 
-// New returns an Eraser for the disk of repairer and finder.
-func New(repairer *repair.Repairer, finder *gc.Finder, limit time.Duration) *Eraser {
+// New returns an Eraser for the disk of repairer, packer and finder.
+func New(repairer *repair.Repairer, packer *pack.Packer, finder *gc.Finder, limit time.Duration) *Eraser {
 	return &Eraser{
-		Disk: finder.Disk, repairer: repairer, finder: finder, limit: limit, startTime: time.Now(),
+		Disk: finder.Disk, repairer: repairer, packer: packer, finder: finder, limit: limit, startTime: time.Now(),
 		newJobs: make(chan *job, maxJobCount), jobs: map[string]*job{},
 	}
 }

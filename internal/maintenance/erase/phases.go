@@ -22,26 +22,27 @@ const stepTimeout = time.Minute
 // other disks, so all disks finish one before any starts the next.
 type Phase string
 
-// The phases. Their progress counts records, extent shards, and bytes of the log.
+// The phases. Their progress counts records, packs, extent shards, and bytes of the log.
 const (
 	PhaseRecords Phase = "records"
+	PhasePacks   Phase = "packs"
 	PhaseExtents Phase = "extents"
 	PhaseLogs    Phase = "logs"
 )
 
 // ListPhases returns the phases in their order.
-func ListPhases() []Phase { return []Phase{PhaseRecords, PhaseExtents, PhaseLogs} }
+func ListPhases() []Phase { return []Phase{PhaseRecords, PhasePacks, PhaseExtents, PhaseLogs} }
 
 func (p Phase) precedes(other Phase) bool {
 	return slices.Index(ListPhases(), p) < slices.Index(ListPhases(), other)
 }
 
-// listPrefixes returns the prefixes of the names of the records and extent parents that r selects.
+// listPrefixes returns the prefixes of the names of the records and extent parents that r selects. Any pack may have held one of its objects.
 func (r Request) listPrefixes() []string {
 	if r.Bucket == "" {
 		return []string{""}
 	}
-	return recordname.ListPrefixes(r.Bucket, r.Prefix)
+	return append(recordname.ListPrefixes(r.Bucket, r.Prefix), recordname.KindPack.FormatPrefix())
 }
 
 func (e *Eraser) runPhase(ctx context.Context, j *job) error {
@@ -55,6 +56,8 @@ func (e *Eraser) runPhase(ctx context.Context, j *job) error {
 			return err
 		}
 		return e.settleRecords(ctx, j.listPrefixes(), j.addProgress)
+	case PhasePacks:
+		return e.compactPacks(ctx, j)
 	case PhaseExtents:
 		return e.finder.CollectGarbage(ctx, j.listPrefixes(), j.addProgress)
 	case PhaseLogs:
@@ -78,6 +81,23 @@ func (e *Eraser) awaitCatchUp(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// compactPacks tries again, because a pack can be written only while every disk of the set responds.
+func (e *Eraser) compactPacks(ctx context.Context, j *job) (err error) {
+	const maxAttemptCount, retryDelay = 4, 5 * time.Second
+	for attemptCount := 1; ; attemptCount++ {
+		err = e.packer.CompactNow(ctx, j.Bucket, j.Prefix, func(doneCount, totalCount int64) {
+			j.doneCount.Store(doneCount)
+			j.totalCount.Store(totalCount)
+		})
+		if err == nil || attemptCount == maxAttemptCount || !clock.Sleep(ctx, retryDelay) {
+			break
+		}
+	}
+	// The next phase relies on the local records, which the deletions of the pack records must reach on every disk.
+	clock.Sleep(ctx, settleDelay)
+	return cmp.Or(err, ctx.Err())
 }
 
 func (e *Eraser) awaitReclamation(ctx context.Context) error {

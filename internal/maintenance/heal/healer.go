@@ -1,6 +1,7 @@
 package heal
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -52,6 +53,9 @@ func startHealer(d *local.Disk, settings Settings, requests *sweep.Requests) *he
 	repairer := repair.NewRepairer(d)
 	collector := gc.NewCollector(d, settings.GarbageGrace)
 	finder := gc.NewFinder(collector)
+	// The last third of the limit is for finding a dead member, for outages and for garbage collection.
+	settings.Packs.MaxDeadAge = cmp.Or(settings.Packs.MaxDeadAge, settings.ErasureLimit/3*2)
+	packer := pack.New(d, settings.Packs)
 	stored := loadProgress(d.Store)
 	h := &healer{
 		Disk:      d,
@@ -59,8 +63,8 @@ func startHealer(d *local.Disk, settings Settings, requests *sweep.Requests) *he
 		sweeper:   sweep.NewSweeper(repairer, settings.SweepCycle, requests),
 		collector: collector,
 		expirer:   &gc.Expirer{Disk: d, UploadExpiry: settings.UploadExpiry, TombstoneAge: settings.TombstoneAge},
-		eraser:    erase.New(repairer, finder, settings.ErasureLimit),
-		packer:    pack.New(d, settings.Packs),
+		eraser:    erase.New(repairer, packer, finder, settings.ErasureLimit),
+		packer:    packer,
 		progress:  progressTracker{doneCost: stored.GetDoneCost()},
 		isRebuild: stored.IsRebuild,
 		cancel:    cancel,

@@ -3,6 +3,8 @@ package health
 import (
 	"slices"
 	"time"
+
+	"skerry/internal/maintenance/pack"
 )
 
 // SpaceSummary relates the space that the disks use to the data that clients have stored, as of the disks' last checkpoints.
@@ -14,6 +16,8 @@ type SpaceSummary struct {
 	// DeadLogBytes is the raw size of the deleted content in the logs, and DeadAge the age of the oldest.
 	DeadLogBytes uint64        `json:"dead_log_bytes"`
 	DeadAge      time.Duration `json:"dead_age_ns"`
+	// Packs omits those of the disks that are out of service.
+	Packs pack.Stats `json:"packs"`
 }
 
 // summarizeSpace extrapolates each set from its complete disks, so that an outage or a rebuild does not look like a saving.
@@ -25,6 +29,7 @@ func summarizeSpace(disksBySet map[int]setDisks) (space SpaceSummary) {
 		hasCompleteDisk := slices.ContainsFunc(disks, (*DiskStatus).isComplete)
 		for _, disk := range disks {
 			space.DeadLogBytes += disk.DeadLogBytes
+			space.Packs = space.Packs.Add(disk.Heal.Packs)
 			space.DeadAge = max(space.DeadAge, disk.Heal.Space.DeadAge)
 			if disk.isComplete() || !hasCompleteDisk && disk.isVoting() {
 				storedSizes = append(storedSizes, disk.StoredBytes)
