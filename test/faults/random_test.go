@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -23,10 +24,11 @@ import (
 )
 
 var (
-	faultSeed     = flag.Uint64("faults.seed", 1, "seed of the faults and the workload in TestRandomFaults")
-	faultDuration = flag.Duration("faults.duration", 0, "minimum length of TestRandomFaults, which always injects each kind of fault")
-	faultParity   = flag.Int("faults.parity", 0, "parity count in TestRandomFaults; 0 selects the default")
-	requestRate   = flag.Float64("faults.rate", 150, "requests per second in TestRandomFaults")
+	faultSeed      = flag.Uint64("faults.seed", 1, "seed of the faults and the workload in TestRandomFaults")
+	faultDuration  = flag.Duration("faults.duration", 0, "minimum length of TestRandomFaults, which always injects each kind of fault")
+	faultParity    = flag.Int("faults.parity", 0, "parity count in TestRandomFaults; 0 selects the default")
+	faultsUsePacks = flag.Bool("faults.packs", false, "pack objects and erase deleted content within seconds in TestRandomFaults")
+	requestRate    = flag.Float64("faults.rate", 150, "requests per second in TestRandomFaults")
 )
 
 // rapidReclamation makes sweeps, garbage collection and purges run during the faults.
@@ -39,8 +41,12 @@ func TestRandomFaults(t *testing.T) { testRandomFaults(t, false) }
 func TestRandomFaultsWithVersions(t *testing.T) { testRandomFaults(t, true) }
 
 func testRandomFaults(t *testing.T, usesVersions bool) {
+	extraConfig := rapidReclamation
+	if *faultsUsePacks {
+		extraConfig = strings.Replace(extraConfig, "}", ", "+rapidPacking+"}", 1)
+	}
 	f := startFixture(t, cluster.Options{
-		ServerCount: *serverCount, DisksPerServer: 2, ParityCount: *faultParity, ExtraConfig: rapidReclamation, InjectsFaults: true,
+		ServerCount: *serverCount, DisksPerServer: 2, ParityCount: *faultParity, ExtraConfig: extraConfig, InjectsFaults: true,
 	}, 2*time.Second)
 	in := &injector{fixture: f, random: rand.New(rand.NewPCG(*faultSeed, 0)), parityCount: f.config.Topology.Geometry.ParityCount}
 	in.usesVersions = usesVersions
@@ -234,6 +240,9 @@ func (in *injector) restoreRedundancy() {
 	}
 	in.damagedCount, in.needsSweep = 0, false
 	in.logEvent("healthy")
+	if status, err := in.admin.GetStatus(in.Context()); err == nil && *faultsUsePacks {
+		in.Logf("packs=%+v", status.Space.Packs)
+	}
 }
 
 func (in *injector) killServers(servers []int) (end func()) {

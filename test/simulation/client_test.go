@@ -123,6 +123,12 @@ func (w *workload) startClients() {
 	if w.plan.locks != nil {
 		w.clients.Go(w.newClient().changeLock)
 	}
+	if w.plan.packs != nil {
+		w.clients.Go(w.newPackClient().changePacks)
+	}
+	if w.plan.packs != nil && w.plan.packs.erasesDuringFaults {
+		w.clients.Go(w.newPackClient().eraseDuringFaults)
+	}
 	for range w.plan.clientCount {
 		w.clients.Go(w.newClient().sendRequests)
 	}

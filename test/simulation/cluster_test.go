@@ -134,7 +134,7 @@ func (c *cluster) startHost(h *host) {
 	p.runInProcess(func() {
 		p.Node, err = server.NewNode(server.NodeOptions{
 			Config: c.config, Self: h.index, Logger: c.newLogger(h.index), Listener: p.listener, Dial: c.newDialer(p),
-			CatchUpLimits: c.plan.catchUpLimits,
+			CatchUpLimits: c.plan.catchUpLimits, PackPolicy: c.plan.heal.Packs,
 			BeforeStart: func(node *server.Node) {
 				if c.plan.moves != nil {
 					c.followLayouts(p, node.Layout)
@@ -278,6 +278,10 @@ func (c *cluster) collectCounters(p *process) {
 		c.addCount("removedExtents", int(status.Space.RemovedExtents))
 		c.addCount("purgedTombstones", int(status.Space.PurgedTombstones))
 		c.addCount("expiredUploads", int(status.Space.ExpiredUploads))
+		if c.plan.packs != nil {
+			c.addCount("packs.swapsByServers", int(status.Packs.SwappedCount))
+			c.addCount("packs.removalsByServers", int(status.Packs.RemovedCount))
+		}
 	}
 }
 

@@ -69,6 +69,8 @@ func (c *client) drawSize() int {
 	switch percentile := c.random.IntN(100); {
 	case percentile < 2:
 		return 0
+	case percentile < 60 && c.plan.packs != nil:
+		return c.drawMemberSize()
 	case percentile < 82 || !c.plan.hasExtents:
 		return 8 + c.random.IntN(1500)
 	case percentile < 99:

@@ -28,6 +28,7 @@ type scenario struct {
 	movesHardware bool
 	versions      *versionPlan // nil if no bucket has versions
 	locks         *lockPlan    // nil if no bucket has object lock
+	packs         *packPlan    // nil if nothing is packed
 
 	maxFsyncLatency    time.Duration
 	checkpointKeyCount int
@@ -108,7 +109,8 @@ func newScenario(seed uint64, random generator) *scenario {
 	}
 	if *forcedSchedule != "" {
 		plan.scheduleIndex = slices.IndexFunc(listSchedules(), func(s schedule) bool { return s.name == *forcedSchedule })
-		if plan.scheduleIndex < 0 && findForcedVersionSchedule() < 0 && *forcedSchedule != lateReleaseSchedule && (seed%firstVersionSeed < firstMoveSeed || findForcedMoveSchedule() < 0) {
+		if plan.scheduleIndex < 0 && findForcedVersionSchedule() < 0 && findForcedPackSchedule() < 0 &&
+			*forcedSchedule != lateReleaseSchedule && (seed%firstVersionSeed < firstMoveSeed || findForcedMoveSchedule() < 0) {
 			panic(fmt.Sprintf("unknown schedule=%q", *forcedSchedule))
 		}
 	}
@@ -138,11 +140,14 @@ func newScenario(seed uint64, random generator) *scenario {
 	if seed%firstVersionSeed >= firstMoveSeed && (!plan.movesHardware || random.drawBool(0.1)) {
 		plan.addMoves(random)
 	}
-	if seed >= firstVersionSeed {
+	if seed%firstPackSeed >= firstVersionSeed {
 		plan.addVersions(random)
 	}
-	if seed >= firstLockSeed {
+	if seed%firstPackSeed >= firstLockSeed {
 		plan.addLocks(random)
+	}
+	if seed >= firstPackSeed {
+		plan.addPacks(random)
 	}
 	return plan
 }

@@ -46,6 +46,9 @@ func (in *injector) runSchedule() {
 	if in.plan.locks != nil && in.plan.locks.hasSchedule {
 		schedules, index = []schedule{{name: lateReleaseSchedule, run: (*injector).renewHoldBeforeLateRelease}}, 0
 	}
+	if in.plan.packs != nil && in.plan.packs.scheduleIndex >= 0 {
+		schedules, index = listPackSchedules(), in.plan.packs.scheduleIndex
+	}
 	if index >= len(schedules) || in.hasViolation() || !in.waitForRecovery() {
 		return
 	}

@@ -88,6 +88,10 @@ func runScenario(c *cluster, operations *history) {
 	verifier.mustSucceed = true
 	verifier.createBucket(objectKey{})
 
+	if c.plan.packs != nil {
+		c.logEvent("packs %+v", *c.plan.packs)
+		verifier.preparePacks()
+	}
 	if c.plan.versions != nil {
 		c.logEvent("versions %+v", *c.plan.versions)
 		verifier.prepareVersions()
@@ -116,6 +120,9 @@ func runScenario(c *cluster, operations *history) {
 	}
 	for _, key := range load.listKeys(temporaryGroup) {
 		verifier.getObject(key)
+	}
+	if c.plan.packs != nil {
+		faults.verifyPacks(verifier)
 	}
 	if c.plan.versions != nil {
 		faults.verifyVersionsAfterCollection(verifier)

@@ -181,7 +181,7 @@ func (in *injector) verifyRemovalOfEverything(verifier *client) {
 	verifier.sendBucketDeletion(objectKey{})
 	verifier.sendBucketDeletion(objectKey{group: temporaryGroup})
 	for startTime := time.Now(); !in.hasViolation(); time.Sleep(2 * time.Second) {
-		remnants := in.listRemnants()
+		remnants := in.listRemnants(in.hasAuditedExtent)
 		if len(remnants) == 0 {
 			return
 		}
@@ -191,11 +191,11 @@ func (in *injector) verifyRemovalOfEverything(verifier *client) {
 	}
 }
 
-// listRemnants describes the live objects, rows and extent shards of the workload's buckets.
-func (c *cluster) listRemnants() (remnants []string) {
+// listRemnants describes the live objects, rows and extent shards of the workload's buckets, and the packs unless one may hold another object.
+func (c *cluster) listRemnants(hasAuditedPack bool) (remnants []string) {
 	isOfWorkload := func(name string) bool {
 		parsed, _ := recordname.Parse(name)
-		return parsed.Key != "" && parsed.Bucket != auditedBucket
+		return parsed.Key != "" && parsed.Bucket != auditedBucket || parsed.Kind == recordname.KindPack && !hasAuditedPack
 	}
 	// A part whose write overlapped the deletion of its bucket stays until it expires.
 	isLivePart := map[string]bool{}
@@ -204,7 +204,7 @@ func (c *cluster) listRemnants() (remnants []string) {
 		case stored.Flags&revisioned.Tombstone != 0 || !isOfWorkload(key.Name):
 		case kind == recordname.KindPart:
 			isLivePart[key.Name] = true
-		case kind == recordname.KindObject || recordname.IsRow(key.Name):
+		case kind == recordname.KindObject || kind == recordname.KindPack || recordname.IsRow(key.Name):
 			remnants = append(remnants, fmt.Sprintf("set=%d has name=%q with revision=%v", key.Set, key.Name, stored.Revision))
 		}
 	}

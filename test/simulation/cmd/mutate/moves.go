@@ -17,6 +17,10 @@ func listAllMutations() []mutation {
 		m.firstSeed += firstVersionSeed
 		all = append(all, m)
 	}
+	for _, m := range packMutations {
+		m.firstSeed += firstPackSeed
+		all = append(all, m)
+	}
 	for _, m := range simulatedLockMutations {
 		m.firstSeed += firstLockSeed
 		all = append(all, m)

@@ -1,0 +1,79 @@
+package faults
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/maintenance/pack"
+	"skerry/test/cluster"
+	"skerry/test/history"
+	"skerry/test/history/versions"
+)
+
+// rapidPacking has the fields of the section heal that pack an object after a second, and replace a pack or a log segment soon after a deletion.
+const rapidPacking = "pack_age: 1s, erasure_limit: 6s"
+
+// waitForPacks polls the sums over all disks, whose counters restart with each disk.
+func (f *fixture) waitForPacks(isExpected func(pack.Stats) bool) {
+	f.Helper()
+	f.WaitUntil(recoveryTimeout, func() error {
+		status, err := f.admin.GetStatus(f.Context())
+		if err == nil && !isExpected(status.Space.Packs) {
+			return fmt.Errorf("packs=%+v", status.Space.Packs)
+		}
+		return err
+	})
+}
+
+// Each fault starts while the servers have objects to pack, and packs to replace.
+func TestPacksAndVersionsUnderFaults(t *testing.T) {
+	const keyCount, memberSize = 32, 160 << 10
+	f := startFixture(t, cluster.Options{ServerCount: 4, ExtraConfig: "heal: {garbage_grace: 2s, " + rapidPacking + "}\n"}, recoveryTimeout)
+	in := &injector{fixture: f, random: rand.New(rand.NewPCG(*faultSeed, 0)), parityCount: 1}
+	keys := formatKeys("cold/", keyCount)
+	for _, key := range keys {
+		f.putObject(0, key, memberSize)
+	}
+	f.waitForPacks(func(packs pack.Stats) bool { return packs.PackedBytes >= keyCount*memberSize/2 })
+	for _, key := range keys[:keyCount/4] {
+		f.putObject(1, key, inlineSize)
+	}
+	f.waitForPacks(func(packs pack.Stats) bool { return packs.RemovedCount > 0 })
+
+	require.NoError(t, f.recorder.SetVersioning(newRecoveryContext(t), versions.Enabled))
+	stopWorkload := f.startWorkload(history.Workload{Seed: *faultSeed, ClientCount: 4, KeyCount: 16, Rate: 40, UsesVersions: true})
+	for round, injected := range []fault{
+		{"kill", 1, false, in.killServers},
+		{"pause", 1, false, in.pauseServers},
+		{"kill", 4, false, in.killServers},
+		{"replace disks", 1, true, in.replaceDisks},
+	} {
+		for _, key := range keys[round*keyCount/8:][:keyCount/2] {
+			f.putObject(round, key, memberSize)
+		}
+		time.Sleep(time.Second)
+		in.sleepUpTo(time.Second)
+		servers := in.random.Perm(4)[:injected.serverCount]
+		in.logEvent(injected.name, servers...)
+		endFault := injected.start(servers)
+		in.sleepUpTo(2 * time.Second)
+		endFault()
+		f.WaitUntilReady()
+		f.waitUntilHealthy()
+	}
+	stopWorkload()
+
+	// The command also waits until the extents that the packs have replaced are gone.
+	output, err := f.RunCommand("heal", "compact", bucket, "--config", f.ConfigFile)
+	require.NoError(t, err)
+	require.Contains(t, string(output), "on 4 of 4 disks")
+	for _, key := range keys {
+		require.NoError(t, f.checkShards(key))
+	}
+	f.Kill(in.random.IntN(4))
+	f.readBack()
+}
