@@ -90,6 +90,9 @@ func collectHealing(e emitter, disk *health.DiskStatus) {
 
 	e.emitGauge("skerry_gc_pending_extents", float64(healing.Space.PendingExtents), "Extents that await a reference check or the end of their grace period.")
 	e.emitGauge("skerry_gc_dead_age_seconds", healing.Space.DeadAge.Seconds(), "Age of the oldest deleted content in the log; normally below `heal.erasure_limit`.")
+	e.emitGauge("skerry_pack_packed_bytes", float64(healing.Packs.PackedBytes), "Size of the objects in the packs of which this disk is in charge.")
+	e.emitGauge("skerry_pack_dead_bytes", float64(healing.Packs.DeadBytes), "Size of the deleted objects in those packs.")
+	e.emitGauge("skerry_pack_pending_bytes", float64(healing.Packs.PendingBytes), "Size of the objects that this disk has yet to pack.")
 	e.emitCounter("skerry_gc_removed_extents_total", healing.Space.RemovedExtents, "Unreferenced extents removed.")
 	e.emitCounter("skerry_gc_expired_uploads_total", healing.Space.ExpiredUploads, "Idle multipart uploads aborted.")
 	e.emitCounter("skerry_gc_purged_tombstones_total", healing.Space.PurgedTombstones, "Tombstones purged.")
