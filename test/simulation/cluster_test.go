@@ -27,15 +27,17 @@ import (
 // time. One goroutine starts and stops hosts; any goroutine may use their processes.
 type cluster struct {
 	*trace
-	t              *testing.T
-	plan           *scenario
-	random         generator
-	config         *config.Config
-	network        *memnet.Network
-	hosts          []*host
-	layout         *topology.Tracker
-	hasRandomMoves atomic.Bool
-	isRecovering   atomic.Bool // no fault may start, which includes the delay of a layout
+	t       *testing.T
+	plan    *scenario
+	random  generator
+	config  *config.Config
+	network *memnet.Network
+	hosts   []*host
+	layout  *topology.Tracker
+	// installedLayouts has each value of layout after the first. The mutex of trace protects it.
+	installedLayouts []*topology.Topology
+	hasRandomMoves   atomic.Bool
+	isRecovering     atomic.Bool // no fault may start, which includes the delay of a layout
 	// background counts abandoned requests, fault timers and processes that are closing.
 	background sync.WaitGroup
 
