@@ -40,3 +40,6 @@ that exceeds the limit, so a search of the local index every 2 days replaces tha
 one disk collects an extent for its whole set, and the others must not compact their logs before that. After a restart, the next poll repeats the phase, and skips the segments that are clean by then.
 
 **Not covered.** Names and metadata are also in the index, whose tables Pebble rewrites on its own schedule. Bounding that needs a rewrite of the whole index in each cycle.
+
+**Two waits in a row.** A pack waits 20 days for further deletions. One with shards of up to 256 KiB is in the log, where it would wait 25 more. The first test missed that, because another dead shard
+had made its segment due at about the right time. Such a pack has at most 3 MiB, and now waits 1 day.

@@ -3,6 +3,7 @@ package erase_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -17,6 +18,8 @@ import (
 	"skerry/internal/kv/protocol"
 	"skerry/internal/maintenance/erase"
 	"skerry/internal/maintenance/heal"
+	"skerry/internal/maintenance/health"
+	"skerry/internal/maintenance/pack"
 	"skerry/internal/object"
 	"skerry/internal/server"
 	"skerry/internal/testutil/testdisk"
@@ -222,7 +225,7 @@ func TestCommandErasesARevisionThatALostMarkHasKept(t *testing.T) {
 }
 
 func TestScheduleMeetsTheLimitAcrossRestarts(t *testing.T) {
-	const limit = 5 * time.Minute
+	const limit = 3 * time.Minute
 	runTest(t, heal.Settings{ErasureLimit: limit}, func(f fixture) {
 		kept, deleted := f.putMarked("kept", inlineSize), f.putMarked("deleted", inlineSize)
 		f.deleteObject("deleted")
@@ -238,6 +241,49 @@ func TestScheduleMeetsTheLimitAcrossRestarts(t *testing.T) {
 		require.Empty(f, f.findFiles(deleted))
 		f.Reader = f.Cluster.Nodes[0]
 		f.RequireContent("kept", bytes.Repeat(kept, inlineSize/markerSize))
+	})
+}
+
+const memberSize = object.MaxInlineBytes + markerSize
+
+// packObjects stores keyCount objects that the server holder packs together, and returns their keys and markers.
+func (f fixture) packObjects(prefix string, holder, keyCount int) (keys []string, markers [][]byte) {
+	expectedBytes := f.Cluster.GetStatus().Space.Packs.PackedBytes + int64(keyCount*memberSize)
+	for index := 0; len(keys) < keyCount; index++ {
+		if key := fmt.Sprint(prefix, index); f.Writer.Records.FindHolder(f.Writer.Objects.LocateObject(testobject.Bucket, key)) == holder {
+			keys, markers = append(keys, key), append(markers, f.putMarked(key, memberSize))
+		}
+	}
+	f.Cluster.WaitForStatus(func(status *health.ClusterStatus) bool { return status.Space.Packs.PackedBytes == expectedBytes })
+	return keys, markers
+}
+
+// checkErasureOfMembers deletes members of a pack in containers and of one in the log. They are too few for an ordinary compaction of packs.
+func checkErasureOfMembers(t *testing.T, limit time.Duration, eraseMembers func(fixture)) {
+	runTest(t, heal.Settings{ErasureLimit: limit, Packs: pack.Policy{MinAge: 5 * time.Second, MinMemberCount: 1}}, func(f fixture) {
+		largeKeys, largeMarkers := f.packObjects("large", 0, 21)
+		smallKeys, smallMarkers := f.packObjects("small", 0, 3)
+		f.deleteObject(largeKeys[0])
+		f.deleteObject(smallKeys[0])
+		eraseMembers(f)
+		require.Empty(f, f.findFiles(largeMarkers[0]))
+		require.Empty(f, f.findFiles(smallMarkers[0]))
+		f.RequireContent(largeKeys[1], bytes.Repeat(largeMarkers[1], memberSize/markerSize))
+		f.RequireContent(smallKeys[1], bytes.Repeat(smallMarkers[1], memberSize/markerSize))
+	})
+}
+
+func TestCommandErasesMembersOfPacks(t *testing.T) {
+	checkErasureOfMembers(t, 0, func(f fixture) { f.requireComplete(f.newCommand(testobject.Bucket, "")) })
+}
+
+func TestScheduleErasesMembersOfPacks(t *testing.T) {
+	const limit = 3 * time.Minute
+	checkErasureOfMembers(t, limit, func(f fixture) {
+		// A log segment may take five sixths of the limit after the pack in it is removed.
+		time.Sleep(limit / 6)
+		require.EqualValues(f, 1, f.Cluster.GetStatus().Space.Packs.RemovedCount)
+		time.Sleep(limit - limit/6)
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"skerry/internal/maintenance/local"
 	"skerry/internal/object/codec"
 	objectpack "skerry/internal/object/pack"
+	"skerry/internal/storage/disk"
 )
 
 const (
@@ -193,6 +194,15 @@ func (p *Packer) readLocalState(name string) (record.State, error) {
 	return *state, nil
 }
 
+// getMaxDeadAge is short for a pack whose shards are in the logs, where they then wait for the compaction of their segments.
+func (p *Packer) getMaxDeadAge(pack auditedPack) time.Duration {
+	const loggedPackDivisor = 20
+	if pack.Extent.ShardSize() <= disk.MaxLoggedExtentSize {
+		return p.policy.MaxDeadAge / loggedPackDivisor
+	}
+	return p.policy.MaxDeadAge
+}
+
 // selectPacks returns the packs of sample that are empty or have had a dead member for Policy.MaxDeadAge, and then the
 // emptiest others until the dead bytes are within maxDeadRatio.
 func (p *Packer) selectPacks(sample []auditedPack) (selected []auditedPack) {
@@ -214,7 +224,7 @@ func (p *Packer) selectPacks(sample []auditedPack) (selected []auditedPack) {
 	slices.SortStableFunc(sample, func(first, second auditedPack) int { return cmp.Compare(second.getDeadRatio(), first.getDeadRatio()) })
 	now := p.Records.GetSetTime(p.Set.Index)
 	selectIf(func(pack auditedPack) bool {
-		return pack.isEmpty() || pack.IsClosed && now.Sub(pack.ModTime) >= p.policy.MaxDeadAge
+		return pack.isEmpty() || pack.IsClosed && now.Sub(pack.ModTime) >= p.getMaxDeadAge(pack)
 	})
 	deadRatio := maxDeadRatio
 	if p.Set.IsFull() {

@@ -9,6 +9,9 @@ import (
 	"skerry/internal/storage/tablestore"
 )
 
+// MaxLoggedExtentSize is described in package shardstore.
+const MaxLoggedExtentSize = shardstore.MaxLoggedExtentSize
+
 // DirtySegment is described in package tablestore.
 type DirtySegment = tablestore.DirtySegment
 
