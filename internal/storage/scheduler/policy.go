@@ -32,9 +32,6 @@ var policies = [ClassCount]policy{
 }
 
 const (
-	// readDepth is the number of Client reads that a hard disk gets at once. It serves the nearest first, which
-	// shortens a backlog. A deeper queue is faster still, but lets one owner's reads overtake another's for too long.
-	readDepth = 4
 	// readDeadlineSeekCount is the time, in seeks from the arrival of the oldest, by which the waiting Client reads should have ended.
 	readDeadlineSeekCount = 3
 	// commitDeadlineCount is the time, in commits from the end of the previous one, by which the next should have started.
@@ -52,7 +49,7 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 		return
 	}
 	for class := range ClassCount {
-		for s.classes[class].isWaiting() && s.hasRoomLocked(class) {
+		for s.classes[class].isWaiting() && s.hasRoomLocked(class, now) {
 			s.startNextLocked(class, now)
 		}
 	}
@@ -61,7 +58,7 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 func (s *Scheduler) dispatchRotatingLocked(now time.Time) {
 	for {
 		class := s.selectClassLocked(now)
-		if !s.classes[class].isWaiting() || !s.hasRoomLocked(class) {
+		if !s.classes[class].isWaiting() || !s.hasRoomLocked(class, now) {
 			return
 		}
 		s.startNextLocked(class, now)
@@ -69,13 +66,13 @@ func (s *Scheduler) dispatchRotatingLocked(now time.Time) {
 }
 
 // hasRoomLocked reports whether a call of class may run beside the running ones.
-func (s *Scheduler) hasRoomLocked(class Class) bool {
+func (s *Scheduler) hasRoomLocked(class Class, now time.Time) bool {
 	ownCount := s.classes[class].runningCount
 	switch {
 	case !s.IsRotating():
 		return ownCount < policies[class].flashConcurrency
 	case class == Client:
-		return s.runningCount == ownCount && ownCount < readDepth
+		return s.runningCount == ownCount && ownCount < s.readers.computeDepth(now)
 	default:
 		return s.runningCount == 0
 	}

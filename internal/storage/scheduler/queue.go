@@ -86,13 +86,16 @@ func (s *Scheduler) acquireSlot(ctx context.Context, class Class, mayRefuse, isR
 	select {
 	case err = <-waiting.Value:
 	case <-ctx.Done():
-		if s.removeWaiter(class, waiting) {
-			return slot{}, ctx.Err()
+		if err = ctx.Err(); !s.removeWaiter(class, waiting) {
+			err = <-waiting.Value
 		}
-		err = <-waiting.Value
+	}
+	if err != nil {
+		s.abandonSlot(&acquired)
+		return slot{}, err
 	}
 	acquired.startTime = time.Now()
-	return acquired, err
+	return acquired, nil
 }
 
 // startOrEnqueue returns neither a waiter nor an error if call may run at once.
@@ -107,7 +110,7 @@ func (s *Scheduler) startOrEnqueue(call *slot, mayRefuse, isResumed bool) (*wait
 	switch {
 	case s.stopCause != nil:
 		return nil, s.stopCause
-	case !s.IsRotating() && s.hasRoomLocked(call.class):
+	case !s.IsRotating() && s.hasRoomLocked(call.class, now):
 		s.countRunningLocked(call.class, 1)
 		queue.RecordStart(call.owner, int64(call.estimate), now)
 		return nil, nil
@@ -116,6 +119,7 @@ func (s *Scheduler) startOrEnqueue(call *slot, mayRefuse, isResumed bool) (*wait
 	case queue.Len() >= maxQueuedCalls:
 		return nil, ErrQueueFull
 	}
+	s.countReadsLocked(call, 1, now)
 	waiting := queue.Push(call.owner, int64(call.estimate), make(chan error, 1), now)
 	if isResumed {
 		// The owner's next read often begins where this one ends, and then needs no seek.
@@ -158,6 +162,19 @@ func (s *Scheduler) countRunningLocked(class Class, difference int) {
 	s.runningCount += difference
 }
 
+func (s *Scheduler) countReadsLocked(call *slot, difference int, now time.Time) {
+	if call.class == Client && s.IsRotating() {
+		s.readers.countReads(call.owner, difference, now)
+	}
+}
+
+// abandonSlot takes a call that has left its queue without running.
+func (s *Scheduler) abandonSlot(call *slot) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.countReadsLocked(call, -1, time.Now())
+}
+
 func (s *Scheduler) releaseSlot(held *slot) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -166,6 +183,7 @@ func (s *Scheduler) releaseSlot(held *slot) {
 	diskTime := now.Sub(getLater(held.startTime, s.lastEndTime))
 	s.lastEndTime = now
 	s.countRunningLocked(held.class, -1)
+	s.countReadsLocked(held, -1, now)
 	s.classes[held.class].recordCall(held, diskTime, now)
 	s.load.recordCall(held.class, diskTime, now)
 	if held.owner < fair.TaskCount {

@@ -57,6 +57,7 @@ type Scheduler struct {
 	stopCause    error
 	classes      [ClassCount]classState
 	runningCount int
+	readers      readerTable
 	// lastClass is that of the latest call that left a queue.
 	lastClass Class
 	// lastEndTime is the time at which the latest call returned.

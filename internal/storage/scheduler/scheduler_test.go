@@ -249,7 +249,7 @@ func TestOnlyTheOwnerAboveItsShareIsRefused(t *testing.T) {
 		for range 100 {
 			startTime := time.Now()
 			require.NoError(t, f.readBlock(light))
-			require.LessOrEqual(t, time.Since(startTime), (readDepth+2)*seekTime)
+			require.LessOrEqual(t, time.Since(startTime), (minReadDepth+2)*seekTime)
 			time.Sleep(3 * seekTime)
 		}
 		usages := f.ListUsage()

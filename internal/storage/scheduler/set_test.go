@@ -2,6 +2,8 @@ package scheduler
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/base/fair"
 	"skerry/internal/testutil/drivemodel"
 	"skerry/internal/testutil/modeldisk"
 	"skerry/internal/testutil/virtualtime"
@@ -35,14 +38,18 @@ type modelledDisk struct {
 	drive         *modeldisk.Disk
 	writes        chan chan<- struct{} // each receives the acknowledgment
 	healReadCount atomic.Int64
+	refusalCount  atomic.Int64
 }
 
 func (d *modelledDisk) readRandomRange(ctx context.Context, class Class, size int) {
 	offset := rand.Int64N(1 << 44)
-	_ = d.Read(ctx, class, size, func(start, end int) error { // fails only if ctx ends
+	err := d.Read(ctx, class, size, func(start, end int) error {
 		d.drive.ReadRange(drivemodel.Range{Start: offset + int64(start), End: offset + int64(end)})
 		return nil
 	})
+	if errors.Is(err, fair.ErrOverloaded) {
+		d.refusalCount.Add(1)
+	}
 }
 
 func (d *modelledDisk) commitWrites() {
@@ -64,6 +71,7 @@ func (d *modelledDisk) commitWrites() {
 // modelledSet holds the disks that remain while one server is paused and one disk is rebuilt.
 type modelledSet struct {
 	disks        []*modelledDisk
+	loadFactor   float64
 	workers      sync.WaitGroup
 	rebuiltBytes atomic.Int64
 
@@ -72,7 +80,7 @@ type modelledSet struct {
 }
 
 func (s *modelledSet) generateRequests(ctx context.Context, name string, rate float64, execute func()) {
-	for clock.Sleep(ctx, time.Duration(rand.ExpFloat64()/rate*float64(time.Second))) {
+	for clock.Sleep(ctx, time.Duration(rand.ExpFloat64()/(s.loadFactor*rate)*float64(time.Second))) {
 		s.workers.Go(func() {
 			startTime := time.Now()
 			execute()
@@ -88,7 +96,7 @@ func (s *modelledSet) readOrDecode(missingCount, askedCount, requiredCount int) 
 	if rand.IntN(setDiskCount) >= missingCount {
 		askedCount, requiredCount = 1, 1
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(fair.WithOwner(context.Background(), fair.HashAccessKey("pipeline")))
 	defer cancel()
 	replies := make(chan struct{}, askedCount)
 	for _, index := range rand.Perm(len(s.disks))[:askedCount] {
@@ -139,8 +147,8 @@ func (s *modelledSet) rebuildBatches(ctx context.Context) {
 	}
 }
 
-func simulateFault(t *testing.T, drive string) *modelledSet {
-	s := &modelledSet{latencies: map[string][]time.Duration{}}
+func simulateFault(t *testing.T, drive string, loadFactor float64) *modelledSet {
+	s := &modelledSet{loadFactor: loadFactor, latencies: map[string][]time.Duration{}}
 	for range setDiskCount - 2 {
 		disk := &modelledDisk{drive: modeldisk.NewWithDrive(drive), writes: make(chan chan<- struct{}, writeRate)}
 		disk.SetRotating(true)
@@ -161,6 +169,19 @@ func simulateFault(t *testing.T, drive string) *modelledSet {
 	return s
 }
 
+func (s *modelledSet) assertResults(t *testing.T, maxP99 time.Duration, minRebuildRate float64) {
+	t.Helper()
+	p99s := map[string]time.Duration{}
+	for name, latencies := range s.latencies {
+		slices.Sort(latencies)
+		p99s[name] = latencies[len(latencies)*99/100].Round(time.Millisecond)
+		assert.LessOrEqual(t, p99s[name], maxP99, "operation=%s", name)
+	}
+	rebuildRate := float64(s.rebuiltBytes.Load()) / setLoadDuration.Seconds()
+	t.Logf("p99=%v rebuild=%.0f MB/s", p99s, rebuildRate/1e6)
+	assert.GreaterOrEqual(t, rebuildRate, minRebuildRate)
+}
+
 // The load is random, so the limits are about a quarter beyond the typical results.
 func TestOnePolicyServesClientsAndARebuildOnEveryDrive(t *testing.T) {
 	for _, expected := range []struct {
@@ -174,16 +195,28 @@ func TestOnePolicyServesClientsAndARebuildOnEveryDrive(t *testing.T) {
 	} {
 		t.Run(expected.drive, func(t *testing.T) {
 			virtualtime.Test(t, func(t *testing.T) {
-				set := simulateFault(t, expected.drive)
-				p99s := map[string]time.Duration{}
-				for name, latencies := range set.latencies {
-					slices.Sort(latencies)
-					p99s[name] = latencies[len(latencies)*99/100].Round(time.Millisecond)
-					assert.LessOrEqual(t, p99s[name], expected.maxP99, "operation=%s", name)
+				simulateFault(t, expected.drive, 1).assertResults(t, expected.maxP99, expected.minRebuildRate)
+			})
+		})
+	}
+}
+
+func TestFaultAboveThePeakLoadRefusesNoRead(t *testing.T) {
+	for _, expected := range []struct {
+		loadFactor     float64
+		maxP99         time.Duration
+		minRebuildRate float64
+	}{
+		{loadFactor: 2, maxP99: 170 * time.Millisecond, minRebuildRate: 27e6},
+		{loadFactor: 3, maxP99: 400 * time.Millisecond, minRebuildRate: 8e6},
+	} {
+		t.Run(fmt.Sprint(expected.loadFactor), func(t *testing.T) {
+			virtualtime.Test(t, func(t *testing.T) {
+				set := simulateFault(t, "datasheet", expected.loadFactor)
+				set.assertResults(t, expected.maxP99, expected.minRebuildRate)
+				for position, disk := range set.disks {
+					assert.Zero(t, disk.refusalCount.Load(), "position=%d", position)
 				}
-				rebuildRate := float64(set.rebuiltBytes.Load()) / setLoadDuration.Seconds()
-				t.Logf("p99=%v rebuild=%.0f MB/s", p99s, rebuildRate/1e6)
-				assert.GreaterOrEqual(t, rebuildRate, expected.minRebuildRate)
 			})
 		})
 	}
