@@ -39,7 +39,13 @@ const (
 	// A transfer for which the commit's deadline leaves less than minTurnHalfSeekCount follows that commit.
 	// It would spend most of its turn on the seek.
 	minTurnHalfSeekCount = 5
-	unlimitedSlack       = time.Duration(math.MaxInt64)
+	// healingCommitShare replaces the share of commits while a healing call waits. They then get no spare time, so it sets the latency of writes.
+	healingCommitShare = 1.0 / 3
+	// Client reads use up to peakReadUtilization of a disk at the peak load, with a paused server and a rebuild. Above
+	// that, the deadlines would leave healing only its seeks. So they grow with its square, up to maxDeadlineScale.
+	peakReadUtilization = 0.4
+	maxDeadlineScale    = 1.75
+	unlimitedSlack      = time.Duration(math.MaxInt64)
 )
 
 // dispatchLocked starts the waiting calls that may run at now.
@@ -90,7 +96,7 @@ func (s *Scheduler) selectClassLocked(now time.Time) Class {
 		return Heal // The turn continues with the next batch, which is often adjacent.
 	case s.classes[Client].isWaiting():
 		return Client
-	case hasTransfer && s.computeCommitSlackLocked(now) >= s.getSeekTimeLocked()*minTurnHalfSeekCount/2:
+	case hasTransfer && s.computeCommitSlackLocked(now) >= s.scaleDeadlineLocked(s.getSeekTimeLocked()*minTurnHalfSeekCount/2):
 		return transfer
 	default:
 		return Commit
@@ -112,26 +118,41 @@ func (s *Scheduler) findNextTransferLocked() (next Class, found bool) {
 }
 
 func (s *Scheduler) isDueLocked(class Class, now time.Time) bool {
-	return s.classes[class].isWaiting() && !now.Before(s.computeDueTimeLocked(class))
+	if !s.classes[class].isWaiting() || now.Before(s.computeDueTimeLocked(class)) {
+		return false
+	}
+	// Healing that has recently had its share need not interrupt a burst of reads.
+	return class != Heal || s.load.computeUtilization(Heal, now) < policies[Heal].share
 }
 
 // computeDueTimeLocked requires a waiting class that has a share.
 func (s *Scheduler) computeDueTimeLocked(class Class) time.Time {
 	state := &s.classes[class]
 	startTime := state.endTime
-	callTime := state.meanDiskTime
+	callTime, share := state.meanDiskTime, policies[class].share
 	if class == Commit {
 		// Postponing a commit saves only its seek. The transfer of a large group must not lengthen the wait.
-		callTime = min(callTime, s.classes[Client].meanDiskTime*3/2)
+		callTime = s.scaleDeadlineLocked(min(callTime, s.classes[Client].meanDiskTime*3/2))
+		if s.classes[Heal].isWaiting() {
+			share = healingCommitShare
+		}
 	} else {
 		// An occasional transfer is far below its share, but need not delay the reads that it finds.
 		startTime = getLater(startTime, state.queue.Peek().ArrivalTime)
 	}
-	share := policies[class].share
 	return startTime.Add(time.Duration(float64(callTime) * (1 - share) / share))
 }
 
 func (s *Scheduler) getSeekTimeLocked() time.Duration { return s.classes[Client].meanDiskTime }
+
+// scaleDeadlineLocked lengthens delay while healing competes with Client reads above the peak load.
+func (s *Scheduler) scaleDeadlineLocked(delay time.Duration) time.Duration {
+	if heal := &s.classes[Heal]; !heal.isWaiting() && heal.runningCount == 0 {
+		return delay
+	}
+	overload := s.load.smoothReadUtilization / peakReadUtilization
+	return time.Duration(float64(delay) * min(max(1, overload*overload), maxDeadlineScale))
+}
 
 // computeCommitSlackLocked returns the time until the deadline of the waiting commit.
 func (s *Scheduler) computeCommitSlackLocked(now time.Time) time.Duration {
@@ -139,7 +160,7 @@ func (s *Scheduler) computeCommitSlackLocked(now time.Time) time.Duration {
 	if !commits.isWaiting() {
 		return unlimitedSlack
 	}
-	return max(0, commits.endTime.Add(commitDeadlineCount*commits.meanDiskTime).Sub(now))
+	return max(0, commits.endTime.Add(s.scaleDeadlineLocked(commitDeadlineCount*commits.meanDiskTime)).Sub(now))
 }
 
 // computeSlackLocked returns how long a transfer may go on, if the waiting reads and then the commit are to meet their deadlines.
@@ -148,7 +169,7 @@ func (s *Scheduler) computeSlackLocked(now time.Time) time.Duration {
 	if reads.Len() == 0 {
 		return slack
 	}
-	readSlack := reads.Peek().ArrivalTime.Add(readDeadlineSeekCount * s.getSeekTimeLocked()).Sub(now)
+	readSlack := reads.Peek().ArrivalTime.Add(s.scaleDeadlineLocked(readDeadlineSeekCount * s.getSeekTimeLocked())).Sub(now)
 	return min(slack, readSlack) - time.Duration(reads.Len())*s.getSeekTimeLocked()
 }
 
