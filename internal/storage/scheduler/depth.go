@@ -15,7 +15,37 @@ const (
 	maxReadDepth = 16
 	// readerTimeout is the time after its last read for which an access key counts with an empty backlog.
 	readerTimeout = 2 * time.Second
+	// headStartTime lets the oldest read reach an idle drive before the others, while it seeks anyway. Goroutines
+	// that are woken together run in any order, and the drive starts with the first command that it gets.
+	headStartTime = time.Millisecond
 )
+
+// headStart is the state of deferReadLocked.
+type headStart struct {
+	endTime  time.Time
+	hasTimer bool
+}
+
+// deferReadLocked reports whether the next Client read must wait for the head start of a running one, and then arranges its dispatch.
+func (s *Scheduler) deferReadLocked(now time.Time) bool {
+	if s.classes[Client].runningCount == 0 {
+		s.headStart.endTime = now.Add(headStartTime)
+		return false
+	}
+	remaining := s.headStart.endTime.Sub(now)
+	if remaining > 0 && !s.headStart.hasTimer {
+		s.headStart.hasTimer = true
+		time.AfterFunc(remaining, s.endHeadStart)
+	}
+	return remaining > 0
+}
+
+func (s *Scheduler) endHeadStart() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.headStart.hasTimer = false
+	s.dispatchLocked(time.Now())
+}
 
 type reader struct {
 	// readCount includes the waiting and the running reads.

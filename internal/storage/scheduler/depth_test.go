@@ -2,10 +2,12 @@ package scheduler
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/base/fair"
@@ -36,9 +38,30 @@ func TestCanceledAndRefusedReadsLeaveNoBacklog(t *testing.T) {
 				_ = f.readBlock(ctx)
 			})
 		}
-		synctest.Wait()
-		require.Equal(t, maxReadDepth, f.classes[Client].runningCount)
 		f.callers.Wait()
 		require.Zero(t, f.readers.readers[owner].readCount)
+	})
+}
+
+func TestOldestReadReachesTheDriveFirst(t *testing.T) {
+	runOnRotatingDisk(t, func(t *testing.T, f *fixture) {
+		const readCount = 10
+		ctx := fair.WithOwner(t.Context(), fair.HashAccessKey("key"))
+		f.startCall(Commit, seekTime, make(chan Class, 1))
+		commitEnd := time.Now().Add(seekTime)
+		var delays [readCount]time.Duration
+		for index := range delays {
+			f.callers.Go(func() {
+				assert.NoError(t, f.Run(ctx, Client, func() error {
+					delays[index] = time.Since(commitEnd)
+					time.Sleep(seekTime)
+					return nil
+				}))
+			})
+			synctest.Wait()
+		}
+		f.callers.Wait()
+		require.Zero(t, delays[0])
+		require.Equal(t, slices.Repeat([]time.Duration{headStartTime}, readCount-1), delays[1:])
 	})
 }

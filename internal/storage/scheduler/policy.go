@@ -67,6 +67,9 @@ func (s *Scheduler) dispatchRotatingLocked(now time.Time) {
 		if !s.classes[class].isWaiting() || !s.hasRoomLocked(class, now) {
 			return
 		}
+		if class == Client && s.deferReadLocked(now) {
+			return
+		}
 		s.startNextLocked(class, now)
 	}
 }

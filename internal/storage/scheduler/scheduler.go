@@ -58,6 +58,7 @@ type Scheduler struct {
 	classes      [ClassCount]classState
 	runningCount int
 	readers      readerTable
+	headStart    headStart
 	// lastClass is that of the latest call that left a queue.
 	lastClass Class
 	// lastEndTime is the time at which the latest call returned.
