@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"skerry/internal/base/inflight"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/extent"
@@ -17,22 +15,19 @@ import (
 )
 
 const (
-	// maxDecodingBytes bounds the shards that are being decoded for one disk. It holds ten batches, so that every
-	// source has a read waiting. More would only lengthen their queues.
-	maxDecodingBytes = 96 << 20
 	// minDecodingWindow admits one batch.
 	minDecodingWindow = 256 << 10
-	// loadRetention makes a source's load reflect about the last ten batches, which are those in flight.
-	loadRetention = 0.9
+	// loadRetention makes a source's load reflect about the last twenty batches, which are those in flight.
+	loadRetention = 0.95
 )
 
 // balancer spreads the batches of one local disk over the decoders and the sources of its set. A rebuild
 // advances at the rate of its busiest source, and each decoder sees too few batches to know which that is.
 // It is safe for concurrent use.
 type balancer struct {
-	set           *quorum.Set
-	decodingBytes *semaphore.Weighted
-	// window keeps the batches that a slow link has yet to deliver from exceeding the timeout of callDecoder.
+	set *quorum.Set
+	// window keeps the batches that a slow link has yet to deliver from exceeding the timeout of callDecoder. Up to that
+	// latency it grows, so that the sources still have reads waiting while batches spend seconds on slow machines.
 	window *inflight.Window
 	// hasSlowRequest is set once a request has taken half of that timeout.
 	hasSlowRequest atomic.Bool
@@ -50,7 +45,7 @@ func (r *Reconstructor) getBalancer(set *quorum.Set) *balancer {
 	if current.Load() == nil {
 		// The sets of a server share their peers, so each starts with another decoder.
 		current.CompareAndSwap(nil, &balancer{
-			set: set, decodingBytes: semaphore.NewWeighted(maxDecodingBytes), lastDecoder: set.Index,
+			set: set, lastDecoder: set.Index,
 			window: inflight.NewWindow(minDecodingWindow, message.QuorumTimeout/4),
 		})
 	}

@@ -51,10 +51,6 @@ func (r *Reconstructor) obtainRanges(ctx context.Context, set *quorum.Set, range
 	}
 	b := r.getBalancer(set)
 	size, sourceCount := measureRanges(ranges)
-	if err := b.decodingBytes.Acquire(ctx, size); err != nil {
-		return newDecodeResult(ranges, err)
-	}
-	defer b.decodingBytes.Release(size)
 	finishRequest, err := b.window.Acquire(ctx, func(int) int { return int(size) })
 	if err != nil {
 		return newDecodeResult(ranges, err)

@@ -54,10 +54,7 @@ func (r diskRequest) readBulkRanges(ranges []message.RangeRead) []byte {
 		r.serveBulkReads(r.state.takeWaitingReads(key, own, maxSize))
 		r.state.bulkReads.Release(weight)
 	} else if r.state.takeWaitingReads(key, own, 0) != nil {
-		for index := range ranges {
-			ranges[index].Err = err
-		}
-		return nil
+		return failRanges(ranges, err)
 	}
 	<-own.served
 	return own.output

@@ -27,8 +27,9 @@ const (
 // diskState is the protocol state of one open store. The requests of a hung disk may never
 // release their slots, so the next store of its set starts with a new diskState.
 type diskState struct {
-	store                              *disk.Store
-	uploadBytes, otherBytes, bulkReads *semaphore.Weighted
+	store                   *disk.Store
+	uploadBytes, otherBytes *semaphore.Weighted
+	bulkReads, healReads    *semaphore.Weighted
 
 	mutex   sync.Mutex
 	uploads map[disk.ExtentID]*shardUpload
@@ -44,6 +45,7 @@ func (s *Server) newDiskState(store *disk.Store) *diskState {
 		uploadBytes:  semaphore.NewWeighted(s.maxQueuedBytes),
 		otherBytes:   semaphore.NewWeighted(s.maxQueuedBytes),
 		bulkReads:    semaphore.NewWeighted(maxBulkReads),
+		healReads:    semaphore.NewWeighted(maxRotatingHealReads),
 		uploads:      make(map[disk.ExtentID]*shardUpload),
 		waitingReads: make(map[objectReader][]*bulkRead),
 	}

@@ -17,7 +17,7 @@ const (
 	// A batch is one request to each source, and one read there if its shards are adjacent.
 	maxBatchShards = 256
 	// batchConcurrency keeps the sources and the local disk busy at the same time, and lets
-	// batches share its flushes. That is a dozen being decoded, and two flushes of an idle hard disk.
+	// batches share its flushes. It bounds their memory, and covers 4 s of a rebuild at the peak load.
 	batchConcurrency = 26
 )
 
