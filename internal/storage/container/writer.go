@@ -1,6 +1,7 @@
 package container
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,6 +24,9 @@ const (
 	maxBatchingDelay = 150 * time.Millisecond
 	// fullBatchSize ends a Delay. That many bytes take longer than the seeks that a larger batch would save.
 	fullBatchSize = 6 << 20
+
+	// healRequestSize is the unit in which a disk that serves clients divides a rebuild's batches among its flushes.
+	healRequestSize = 3 << 20
 
 	// MaxIdleFlushSize bounds a flush that delays no small request. A hard disk then spends nine
 	// tenths of its time transferring.
@@ -64,9 +68,13 @@ type request struct {
 	size      int
 	delay     Delay
 	isWritten bool // the chunks only need a sync
-	entry     *fair.Entry[*request]
-	err       error
-	done      chan struct{} // closed once err is final
+	// files are those of an early write. They stay open until the sync, so that the kernel keeps any writeback error for it.
+	files openFiles
+	// queuedSize is that of all waiting requests when this one joined them.
+	queuedSize int
+	entry      *fair.Entry[*request]
+	err        error
+	done       chan struct{} // closed once err is final
 }
 
 func (r *request) isDone() bool {
@@ -86,9 +94,11 @@ type Writer struct {
 	// flushing holds a value while a caller flushes on behalf of the others.
 	flushing chan struct{}
 	// wasShared is set if the latest flush served several shards. The holder of flushing owns it.
-	wasShared   bool
-	latestFlush atomic.Pointer[Flush]
-	queue       requestQueue
+	wasShared bool
+	// healFlushSize is the maxSize of the latest flush of class Heal. The holder of flushing owns it.
+	healFlushSize int
+	latestFlush   atomic.Pointer[Flush]
+	queue         requestQueue
 }
 
 // Flush describes a flush that has ended.
@@ -108,8 +118,8 @@ func NewWriter(device Device) *Writer {
 // GetLatestFlush returns the zero Flush before the first.
 func (w *Writer) GetLatestFlush() Flush { return *w.latestFlush.Load() }
 
-// Write returns when all chunks are durable, which one flush achieves. It cannot be cancelled,
-// because a reservation must not be released while a write to it is pending.
+// Write returns when all chunks are durable. It cannot be cancelled, because a reservation
+// must not be released while a write to it is pending.
 func (w *Writer) Write(class scheduler.Class, chunks ...Chunk) error {
 	return w.WriteAfter(Delay{}, class, chunks...)
 }
@@ -123,9 +133,39 @@ type Delay struct {
 }
 
 // WriteAfter is Write, but starts no flush before delay has passed or the batch is full. It shares an earlier one.
-func (w *Writer) WriteAfter(delay Delay, class scheduler.Class, chunks ...Chunk) error {
-	own := &request{chunks: chunks, class: class, delay: delay, done: make(chan struct{})}
-	for _, chunk := range chunks {
+func (w *Writer) WriteAfter(delay Delay, class scheduler.Class, chunks ...Chunk) (err error) {
+	isDivisible := class == scheduler.Heal && delay.OnDurable == nil && w.device.IsServingClients()
+	var requests []*request
+	for len(chunks) > 0 && err == nil {
+		count := len(chunks)
+		if isDivisible {
+			count = countChunksWithin(chunks, healRequestSize)
+		}
+		own := &request{chunks: chunks[:count], class: class, delay: delay, files: openFiles{device: w.device}, done: make(chan struct{})}
+		if err = w.submitRequest(own); err == nil {
+			requests = append(requests, own)
+		}
+		chunks = chunks[count:]
+	}
+	for _, own := range requests {
+		err = cmp.Or(err, w.awaitRequest(own))
+	}
+	return err
+}
+
+// countChunksWithin returns how many of the first chunks fit in maxSize bytes, or 1 if none does.
+func countChunksWithin(chunks []Chunk, maxSize int) int {
+	for index, chunk := range chunks {
+		if maxSize -= len(chunk.Data); maxSize < 0 {
+			return max(index, 1)
+		}
+	}
+	return len(chunks)
+}
+
+// submitRequest queues own, unless it fails.
+func (w *Writer) submitRequest(own *request) error {
+	for _, chunk := range own.chunks {
 		if chunk.Offset < 0 || chunk.Offset+int64(len(chunk.Data)) > chunk.Reservation.Size {
 			panic(fmt.Sprintf("offset=%d, size=%d is outside range=%+v", chunk.Offset, len(chunk.Data), chunk.Reservation.Range))
 		}
@@ -133,22 +173,27 @@ func (w *Writer) WriteAfter(delay Delay, class scheduler.Class, chunks ...Chunk)
 	}
 	// A write encrypts and copies its data during the previous flush, so that the disk never waits for the CPU.
 	// A sync writes all such data, so this is only for a disk on which it delays no client, and for one flush.
-	isIdle := w.GetLatestFlush().IsUnrestricted && (class == scheduler.Heal || w.device.IsRotating()) && !w.device.IsServingClients()
+	isIdle := w.GetLatestFlush().IsUnrestricted && (own.class == scheduler.Heal || w.device.IsRotating()) && !w.device.IsServingClients()
 	if queuedSize := w.queue.addSize(own.size); isIdle && queuedSize <= MaxIdleFlushSize {
-		files := openFiles{device: w.device}
-		defer files.closeAll() // after the sync, so that the kernel keeps any writeback error for it
-		if err := files.writeRequest(own); err != nil {
+		if err := own.files.writeRequest(own); err != nil {
+			own.files.closeAll()
 			w.queue.addSize(-own.size)
 			return err
 		}
 		own.isWritten = true
 	}
-	queuedSize := w.queue.pushRequest(own)
-	if delay.Duration > 0 && queuedSize < fullBatchSize {
+	own.queuedSize = w.queue.pushRequest(own)
+	return nil
+}
+
+// awaitRequest returns once own is durable or has failed. It runs the flushes that nobody else does.
+func (w *Writer) awaitRequest(own *request) error {
+	defer own.files.closeAll()
+	if own.delay.Duration > 0 && own.queuedSize < fullBatchSize {
 		select {
 		case <-own.done:
 			return own.err
-		case <-time.After(delay.Duration):
+		case <-time.After(own.delay.Duration):
 		}
 	}
 	for {
@@ -166,18 +211,34 @@ func (w *Writer) WriteAfter(delay Delay, class scheduler.Class, chunks ...Chunk)
 }
 
 func (w *Writer) flushNextRequests() {
-	next, _ := w.queue.inspect()
+	next, queuedSize := w.queue.inspect()
 	if next.class == scheduler.Bulk && next.delay.Duration == 0 && w.device.IsRotating() {
 		w.waitForFurtherRequests(next)
 	}
 	var batch []*request
-	err := w.device.ScheduleFlush(next.class, func(maxSize int) error {
-		// Taking the batch this late includes the requests that arrived while the disk was busy.
+	files := openFiles{device: w.device}
+	writeBatch := func(maxSize int) {
 		batch = w.queue.takeBatch(next, maxSize)
-		err := w.writeBatch(batch)
+		for _, pending := range batch {
+			pending.err = files.writeRequest(pending)
+		}
+	}
+	// A backlog fills the flush anyway. The disk serves clients while that is encrypted and copied.
+	if next.class == scheduler.Heal && 0 < w.healFlushSize && w.healFlushSize <= min(queuedSize, MaxIdleFlushSize-1) {
+		writeBatch(w.healFlushSize)
+	}
+	err := w.device.ScheduleFlush(next.class, func(maxSize int) error {
+		if batch == nil {
+			writeBatch(maxSize) // This includes the requests that arrived while the disk was busy.
+		}
+		if next.class == scheduler.Heal {
+			w.healFlushSize = maxSize
+		}
+		err := files.syncBatch(batch)
 		w.latestFlush.Store(&Flush{EndTime: time.Now(), IsUnrestricted: maxSize >= MaxIdleFlushSize})
 		return err
 	})
+	files.closeAll()
 	if batch == nil {
 		batch = w.queue.takeBatch(next, 0)
 	}
@@ -249,20 +310,15 @@ func (f *openFiles) closeAll() {
 	}
 }
 
-// writeBatch sets the error of each request whose own write fails, and returns the error of a sync.
-func (w *Writer) writeBatch(batch []*request) (syncErr error) {
-	files := openFiles{device: w.device}
-	defer files.closeAll()
-	for _, pending := range batch {
-		pending.err = files.writeRequest(pending)
-	}
-	for _, written := range files.containers {
+// syncBatch makes the requests of batch durable, which writeRequest has written.
+func (f *openFiles) syncBatch(batch []*request) (syncErr error) {
+	for _, written := range f.containers {
 		if err := written.file.SyncData(); err != nil {
 			syncErr = fmt.Errorf("%w: %w", ErrSyncFailed, err)
 		}
 	}
-	if w.device.IsRotating() {
-		files.evictRequests(batch)
+	if f.device.IsRotating() {
+		f.evictRequests(batch)
 	}
 	return syncErr
 }

@@ -150,3 +150,43 @@ func TestUnitsOfALoneShardDoNotWaitForEachOther(t *testing.T) {
 		require.Equal(t, 2*flushDuration+flushDuration/2, time.Since(startTime), "virtual time")
 	})
 }
+
+func TestHealingBatchIsDividedAmongFlushesOnlyBesideClients(t *testing.T) {
+	for isServing, expected := range map[bool][][]int64{true: {{0, 1, 2}, {3, 4, 5}, {6}}, false: {{0, 1, 2, 3, 4, 5, 6}}} {
+		virtualtime.Test(t, func(t *testing.T) {
+			device := &recordingDevice{isServing: isServing}
+			require.NoError(t, NewWriter(device).Write(scheduler.Heal, listUnitChunks(7)...))
+			require.Equal(t, expected, device.flushes)
+		})
+	}
+}
+
+func listUnitChunks(count int64) (chunks []Chunk) {
+	for index := range count {
+		chunks = append(chunks, Chunk{Reservation: Reservation{Range: Range{Offset: index * unitSize, Size: unitSize}}, Data: make([]byte, unitSize)})
+	}
+	return chunks
+}
+
+// stoppingDevice refuses the flush with the index failedIndex.
+type stoppingDevice struct {
+	recordingDevice
+	flushCount, failedIndex int
+}
+
+func (d *stoppingDevice) ScheduleFlush(class scheduler.Class, flush func(maxSize int) error) error {
+	if d.flushCount++; d.flushCount-1 == d.failedIndex {
+		return ErrSyncFailed
+	}
+	return d.recordingDevice.ScheduleFlush(class, flush)
+}
+
+func TestDividedBatchFailsWithAnyOfItsFlushes(t *testing.T) {
+	for failedIndex := range 3 {
+		virtualtime.Test(t, func(t *testing.T) {
+			device := &stoppingDevice{recordingDevice: recordingDevice{isServing: true}, failedIndex: failedIndex}
+			require.ErrorIs(t, NewWriter(device).Write(scheduler.Heal, listUnitChunks(9)...), ErrSyncFailed)
+			require.Equal(t, 3, device.flushCount, "no write may be pending after the return")
+		})
+	}
+}
