@@ -45,7 +45,9 @@ const (
 	// that, the deadlines would leave healing only its seeks. So they grow with its square, up to maxDeadlineScale.
 	peakReadUtilization = 0.4
 	maxDeadlineScale    = 1.75
-	unlimitedSlack      = time.Duration(math.MaxInt64)
+	// maxUtilizationWithIdleTime leaves room for the bursts of reads.
+	maxUtilizationWithIdleTime = 0.85
+	unlimitedSlack             = time.Duration(math.MaxInt64)
 )
 
 // dispatchLocked starts the waiting calls that may run at now.
@@ -95,7 +97,7 @@ func (s *Scheduler) selectClassLocked(now time.Time) Class {
 		return Commit
 	case hasTransfer && s.isDueLocked(transfer, now):
 		return transfer
-	case hasTransfer && transfer == Heal && s.lastClass == Heal && s.computeSlackLocked(now) > s.getSeekTimeLocked():
+	case hasTransfer && transfer == Heal && s.lastClass == Heal && !s.canYieldForFreeLocked(now) && s.computeSlackLocked(now) > s.getSeekTimeLocked():
 		return Heal // The turn continues with the next batch, which is often adjacent.
 	case s.classes[Client].isWaiting():
 		return Client
@@ -176,11 +178,25 @@ func (s *Scheduler) computeSlackLocked(now time.Time) time.Duration {
 	return min(slack, readSlack) - time.Duration(reads.Len())*s.getSeekTimeLocked()
 }
 
-// mustYield reports whether the running long read should stop for a Client read or a commit.
-func (s *Scheduler) mustYield() bool {
+// canYieldForFreeLocked reports whether a Client read waits, and the disk has idle time for the seek back to a healing read.
+// That requires the log on flash, or few writes, and a rebuild that is limited elsewhere.
+func (s *Scheduler) canYieldForFreeLocked(now time.Time) bool {
+	if !s.classes[Client].isWaiting() {
+		return false
+	}
+	utilization := 0.0
+	for class := range ClassCount {
+		utilization += s.load.computeUtilization(class, now)
+	}
+	return utilization < maxUtilizationWithIdleTime
+}
+
+// mustYield reports whether the running read, which has restSize bytes left, should stop for a Client read or a commit.
+func (s *Scheduler) mustYield(class Class, restSize int) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.computeSlackLocked(time.Now()) <= 0
+	now := time.Now()
+	return restSize > maxRestSize && s.computeSlackLocked(now) <= 0 || class == Heal && s.canYieldForFreeLocked(now)
 }
 
 func getLater(a, b time.Time) time.Time {

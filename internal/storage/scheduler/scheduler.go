@@ -113,7 +113,7 @@ func (s *Scheduler) readUntilPreempted(ctx context.Context, class Class, start, 
 		if err := read(start, end); err != nil {
 			return start, err
 		}
-		if end == size || size-end > maxRestSize && s.mustYield() {
+		if end == size || s.mustYield(class, size-end) {
 			return end, nil
 		}
 		held.hasSeveralSlices = true

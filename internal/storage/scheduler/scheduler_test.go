@@ -269,3 +269,16 @@ func TestHungDiskIsNotReportedAsOverloaded(t *testing.T) {
 		}
 	})
 }
+
+func TestHealingYieldsAfterOneSliceOnADiskWithIdleTime(t *testing.T) {
+	runOnRotatingDisk(t, func(t *testing.T, f *fixture) {
+		f.repeatCall(200, Client, seekTime)
+		f.repeatCall(200, Heal, seekTime)
+		time.Sleep(3 * loadWindowDuration)
+		f.startLongRead("first", 2, make(chan string, 2))
+		f.startLongRead("second", 2, make(chan string, 2))
+		startTime := time.Now()
+		require.NoError(t, f.readBlock(t.Context()))
+		require.Equal(t, seekTime/2+seekTime, time.Since(startTime))
+	})
+}
