@@ -26,7 +26,7 @@ const (
 	fullBatchSize = 6 << 20
 
 	// healRequestSize is the unit in which a disk that serves clients divides a rebuild's batches among its flushes.
-	healRequestSize = 3 << 20
+	healRequestSize = 3 << 19
 
 	// MaxIdleFlushSize bounds a flush that delays no small request. A hard disk then spends nine
 	// tenths of its time transferring.

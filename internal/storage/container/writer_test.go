@@ -152,7 +152,7 @@ func TestUnitsOfALoneShardDoNotWaitForEachOther(t *testing.T) {
 }
 
 func TestHealingBatchIsDividedAmongFlushesOnlyBesideClients(t *testing.T) {
-	for isServing, expected := range map[bool][][]int64{true: {{0, 1, 2}, {3, 4, 5}, {6}}, false: {{0, 1, 2, 3, 4, 5, 6}}} {
+	for isServing, expected := range map[bool][][]int64{true: {{0, 1}, {2, 3}, {4, 5}, {6}}, false: {{0, 1, 2, 3, 4, 5, 6}}} {
 		virtualtime.Test(t, func(t *testing.T) {
 			device := &recordingDevice{isServing: isServing}
 			require.NoError(t, NewWriter(device).Write(scheduler.Heal, listUnitChunks(7)...))
@@ -185,8 +185,9 @@ func TestDividedBatchFailsWithAnyOfItsFlushes(t *testing.T) {
 	for failedIndex := range 3 {
 		virtualtime.Test(t, func(t *testing.T) {
 			device := &stoppingDevice{recordingDevice: recordingDevice{isServing: true}, failedIndex: failedIndex}
-			require.ErrorIs(t, NewWriter(device).Write(scheduler.Heal, listUnitChunks(9)...), ErrSyncFailed)
-			require.Equal(t, 3, device.flushCount, "no write may be pending after the return")
+			w := NewWriter(device)
+			require.ErrorIs(t, w.Write(scheduler.Heal, listUnitChunks(6)...), ErrSyncFailed)
+			require.Empty(t, w.queue.waiting, "no write may be pending after the return")
 		})
 	}
 }

@@ -11,8 +11,8 @@ import (
 // backlog of an access key: no key then waits for more reads of others than it has itself. See journal/rebuild-headroom.md.
 const (
 	minReadDepth = 4
-	// maxReadDepth bounds the time for which a due commit waits until the queue is empty.
-	maxReadDepth = 16
+	// maxReadDepth is the size of a SATA drive's queue. At 16, three times the peak load still causes refusals during a rebuild.
+	maxReadDepth = 32
 	// readerTimeout is the time after its last read for which an access key counts with an empty backlog.
 	readerTimeout = 2 * time.Second
 	// headStartTime lets the oldest read reach an idle drive before the others, while it seeks anyway. Goroutines

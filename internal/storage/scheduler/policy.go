@@ -43,8 +43,8 @@ const (
 	healingCommitShare = 1.0 / 3
 	// Client reads use up to peakReadUtilization of a disk at the peak load, with a paused server and a rebuild. Above
 	// that, the deadlines would leave healing only its seeks. So they grow with its square, up to maxDeadlineScale.
-	peakReadUtilization = 0.4
-	maxDeadlineScale    = 1.75
+	peakReadUtilization = 0.42
+	maxDeadlineScale    = 3
 	// maxUtilizationWithIdleTime leaves room for the bursts of reads.
 	maxUtilizationWithIdleTime = 0.85
 	unlimitedSlack             = time.Duration(math.MaxInt64)

@@ -28,7 +28,7 @@ const (
 	segmentsPerContainer = 128
 	// maxHealFlushSize lets a disk that serves clients receive a rebuild as fast as its sources read. A larger
 	// flush puts the reads that wait behind it into the p99.
-	maxHealFlushSize = 6 << 20
+	maxHealFlushSize = 15 << 19
 	// servingUploadBytes is about a second of the flushes of a hard disk that serves clients.
 	servingUploadBytes = 32 << 20
 	// minServingUtilization is the share of time in small reads from which a disk is serving clients.
