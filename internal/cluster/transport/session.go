@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"skerry/internal/base/probe"
 	"sync/atomic"
 	"time"
 
@@ -106,6 +107,9 @@ func (s *session) dispatchMessage(h header, payload Payload) {
 		s.handleRequest(h, payload)
 	case kindReply:
 		if call, found := s.calls.remove(h.id); found {
+			if !s.isLocal() {
+				probe.Call[call.method].Add(s.transport.clock.now() - call.start)
+			}
 			call.done(payload, nil)
 		}
 	case kindError:
@@ -130,7 +134,7 @@ func (s *session) dispatchMessage(h header, payload Payload) {
 }
 
 func (s *session) handleRequest(h header, payload Payload) {
-	request := &Request{From: s.peer.index, Class: h.class, Owner: h.owner, Payload: payload, session: s, id: h.id, deadline: noDeadline}
+	request := &Request{From: s.peer.index, Class: h.class, Owner: h.owner, Payload: payload, session: s, id: h.id, deadline: noDeadline, start: s.transport.clock.now(), method: uint8(h.method)}
 	if h.argument != 0 {
 		request.deadline = s.transport.clock.now() + time.Duration(h.argument)*time.Millisecond
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"skerry/internal/base/probe"
 	"slices"
 	"time"
 
@@ -156,6 +157,7 @@ func (c *committer) commitGroup() error {
 		return err
 	}
 	c.lastDuration = duration
+	probe.Commit.Add(duration)
 	if l.device.IsFileRotating(oldest.segment.Path) {
 		l.device.Scheduler.CountCommitBytes(len(oldest.data))
 	}
