@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"skerry/internal/base/probe"
 	"time"
 
 	"skerry/internal/base/fair"
@@ -31,7 +30,7 @@ type CallOptions struct {
 // StartCall is Go with further options.
 func (t *Transport) StartCall(peer int, options CallOptions, done func(Payload, error), parts ...[]byte) CallHandle {
 	h := header{kind: kindRequest, class: options.Class, method: options.Method, size: sumLengths(parts)}
-	call := pendingCall{done: done, class: options.Class, size: h.size, deadline: noDeadline, start: t.clock.now(), method: uint8(options.Method)}
+	call := pendingCall{done: done, class: options.Class, size: h.size, deadline: noDeadline}
 	if options.Timeout != 0 {
 		h.argument = encodeTimeout(options.Timeout)
 		call.deadline = t.clock.now() + min(options.Timeout, maxTimeout)
@@ -79,7 +78,7 @@ func (t *Transport) Call(ctx context.Context, peer int, class Class, method rpc.
 	h.owner = fair.GetOwner(ctx)
 	waiter := t.waiters.Get().(*callWaiter)
 	defer t.waiters.Put(waiter)
-	h.id, err = s.calls.waitAndAdd(ctx, pendingCall{done: waiter.done, class: class, size: h.size, deadline: noDeadline, start: t.clock.now(), method: uint8(method)})
+	h.id, err = s.calls.waitAndAdd(ctx, pendingCall{done: waiter.done, class: class, size: h.size, deadline: noDeadline})
 	if err != nil {
 		return nil, err
 	}
@@ -127,9 +126,6 @@ func (t *Transport) NotifyLazy(peer int, class Class, method rpc.Method, parts .
 func (t *Transport) sendNotification(peer int, class Class, method rpc.Method, urgency flushUrgency, parts [][]byte) {
 	h := header{kind: kindNotification, class: class, method: method, size: sumLengths(parts)}
 	if s, err := t.findSession(peer, h); err == nil {
-		if !s.isLocal() {
-			probe.Notify[method].Add(0)
-		}
 		s.sendCopy(h, urgency, parts)
 	}
 }

@@ -33,8 +33,6 @@ type pendingCall struct {
 	deadline time.Duration
 	size     int
 	class    Class
-	start    time.Duration
-	method   uint8
 }
 
 // callTable tracks a session's unanswered outgoing calls, their credit and their

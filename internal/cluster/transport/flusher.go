@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"skerry/internal/base/probe"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,10 +72,10 @@ func (f *flusher) hasBudget() bool { return !f.throttled.Load() && f.getDelay() 
 
 func (f *flusher) chargeWrite() {
 	now := f.clock.now()
-	writeInterval := min(max(f.getTypicalRoundTrip()/writesPerRoundTrip, minWriteInterval), probe.Microseconds(&probe.MaxInterval))
+	writeInterval := min(max(f.getTypicalRoundTrip()/writesPerRoundTrip, minWriteInterval), maxWriteInterval)
 	for {
 		previous := f.budgetTime.Load()
-		next := min(max(time.Duration(previous), now-writeBurst)+writeInterval, now+probe.Microseconds(&probe.MaxDelay))
+		next := min(max(time.Duration(previous), now-writeBurst)+writeInterval, now+maxFlushDelay)
 		if f.budgetTime.CompareAndSwap(previous, int64(next)) {
 			return
 		}
@@ -107,11 +106,9 @@ func (f *flusher) flushList(urgency flushUrgency, spare []*sender) []*sender {
 	senders := f.scheduled[urgency]
 	f.scheduled[urgency] = spare
 	f.mutex.Unlock()
-	start := time.Now()
 	for _, s := range senders {
 		s.flushScheduled(urgency)
 	}
-	probe.Round.Add(time.Since(start))
 	clear(senders)
 	return senders[:0]
 }

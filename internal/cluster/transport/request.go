@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"fmt"
-	"skerry/internal/base/probe"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,8 +36,6 @@ type Request struct {
 	ctx      context.Context    // guarded by requestTable.mutex
 	cancel   context.CancelFunc // guarded by requestTable.mutex
 	part     bundlePart
-	start    time.Duration
-	method   uint8
 }
 
 // Protocol returns the version of the connection that carries the request and its reply.
@@ -123,9 +120,6 @@ func (r *Request) prepareReply(size int) (header, bool) {
 func (r *Request) markAnswered() bool {
 	if r.id == 0 || r.answered.Swap(true) {
 		return false
-	}
-	if !r.session.isLocal() {
-		probe.Handle[r.method].Add(r.session.transport.clock.now() - r.start)
 	}
 	table := &r.session.requests
 	table.mutex.Lock()

@@ -3,7 +3,6 @@ package transport
 import (
 	"bufio"
 	"io"
-	"skerry/internal/base/probe"
 	"sync"
 	"time"
 )
@@ -47,10 +46,9 @@ type sender struct {
 	corked    bool           // the read loop is dispatching and will call uncork
 	scheduled [flushNow]bool // the flusher has this sender in its list of that urgency
 
-	frameCount, frameTimes, lastWrite time.Duration
-	nextClockSampleAt                 time.Duration
-	clockArgument                     uint32        // of the next clock frame
-	peerTimestamp                     time.Duration // from the peer's latest clock sample
+	nextClockSampleAt time.Duration
+	clockArgument     uint32        // of the next clock frame
+	peerTimestamp     time.Duration // from the peer's latest clock sample
 
 	// encryptMutex is held while a batch references queued messages. It is
 	// acquired before mutex.
@@ -79,29 +77,10 @@ func newSender(s *session, encryptor io.Writer, socket *socket) *sender {
 // enqueueFrame queues a copy of a single-frame message.
 func (s *sender) enqueueFrame(h header, urgency flushUrgency, parts [][]byte) {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.queues[h.class].pushFrame(h, parts)
 	s.delays[h.class].observeEnqueue(s.queues[h.class].getSize(), s.clock)
-	if urgency >= flushSoon {
-		now := s.clock.now()
-		s.frameCount++
-		s.frameTimes += now
-		if !s.writing && !s.corked && s.isQuiet(now) {
-			if probe.Mode.Load() == 1 {
-				urgency = flushNow
-			} else {
-				s.writing = true
-				s.mutex.Unlock()
-				s.writeWithoutBlocking()
-				return
-			}
-		}
-	}
 	s.requestFlushLocked(urgency)
-	s.mutex.Unlock()
-}
-
-func (s *sender) isQuiet(now time.Duration) bool {
-	return probe.Mode.Load() > 0 && now-s.lastWrite >= probe.Microseconds(&probe.Gap)
 }
 
 func (s *sender) enqueueMessage(message *outboundMessage) {
@@ -189,7 +168,7 @@ func (s *sender) cork() {
 func (s *sender) uncork() {
 	s.mutex.Lock()
 	s.corked = false
-	acquired := !s.writing && (s.urgency == flushNow || (s.urgency == flushSoon && (s.flusher.hasBudget() || s.isQuiet(s.clock.now()))))
+	acquired := !s.writing && (s.urgency == flushNow || (s.urgency == flushSoon && s.flusher.hasBudget()))
 	if acquired {
 		s.writing = true
 	} else {
@@ -217,10 +196,7 @@ func (s *sender) flushScheduled(urgency flushUrgency) {
 func (s *sender) writeWithoutBlocking() {
 	if s.encryptBatch() {
 		s.flusher.chargeWrite()
-		start := time.Now()
-		isSent := s.socket.tryFlush()
-		probe.Write.Add(time.Since(start))
-		if !isSent {
+		if !s.socket.tryFlush() {
 			s.writerWakeup <- struct{}{}
 			return
 		}
@@ -239,10 +215,7 @@ func (s *sender) runWriter() {
 		if !s.socket.hasUnsent() {
 			s.encryptBatch()
 		}
-		start := time.Now()
-		err := s.socket.flush()
-		probe.Write.Add(time.Since(start))
-		if err != nil {
+		if err := s.socket.flush(); err != nil {
 			s.session.close(err)
 			return
 		}
@@ -288,10 +261,6 @@ func (s *sender) collectBatch() (sizes [ClassCount]int) {
 	defer s.mutex.Unlock()
 	// Under the mutex, the clock is read after every frame of the batch was queued.
 	now := s.clock.now()
-	for range s.frameCount {
-		probe.Queue.Add(now - s.frameTimes/s.frameCount)
-	}
-	s.frameCount, s.frameTimes, s.lastWrite = 0, 0, now
 	if now >= s.nextClockSampleAt {
 		s.batch.addSegment(s.encodeClockFrameLocked(now))
 	}

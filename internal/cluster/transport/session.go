@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"fmt"
-	"skerry/internal/base/probe"
 	"sync/atomic"
 	"time"
 
@@ -107,9 +106,6 @@ func (s *session) dispatchMessage(h header, payload Payload) {
 		s.handleRequest(h, payload)
 	case kindReply:
 		if call, found := s.calls.remove(h.id); found {
-			if !s.isLocal() {
-				probe.Call[call.method].Add(s.transport.clock.now() - call.start)
-			}
 			call.done(payload, nil)
 		}
 	case kindError:
@@ -134,7 +130,7 @@ func (s *session) dispatchMessage(h header, payload Payload) {
 }
 
 func (s *session) handleRequest(h header, payload Payload) {
-	request := &Request{From: s.peer.index, Class: h.class, Owner: h.owner, Payload: payload, session: s, id: h.id, deadline: noDeadline, start: s.transport.clock.now(), method: uint8(h.method)}
+	request := &Request{From: s.peer.index, Class: h.class, Owner: h.owner, Payload: payload, session: s, id: h.id, deadline: noDeadline}
 	if h.argument != 0 {
 		request.deadline = s.transport.clock.now() + time.Duration(h.argument)*time.Millisecond
 	}

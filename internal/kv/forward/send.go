@@ -3,8 +3,6 @@ package forward
 import (
 	"context"
 	"errors"
-	"skerry/internal/base/probe"
-	"time"
 
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
@@ -19,11 +17,6 @@ const HeadBufferSize = 2048
 // A read is hedged if nothing at all arrives from that server for a check interval. That hides a
 // stall before the failure detector reports it. A late reply alone usually means a busy disk.
 func Send(ctx context.Context, set *quorum.Set, holder int, request *Request) Reply {
-	series, start := &probe.ForwardWrite, time.Now()
-	if request.Kind == Read {
-		series = &probe.ForwardRead
-	}
-	defer func() { series.Add(time.Since(start)) }()
 	call := startCall(ctx, set, holder, request, func(payload transport.Payload) *Reply { return new(decodeReply(payload.Bytes)) })
 	defer call.handle.Cancel() // The holder drops the disk reads that nobody awaits.
 	mayHedge := request.Kind == Read && request.SilentHolder == 0 && request.VersionID.IsZero() && call.canFailOver

@@ -3,7 +3,6 @@ package holder
 import (
 	"errors"
 	"fmt"
-	trace "skerry/internal/base/probe"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -37,7 +36,6 @@ type commit struct {
 	state        *record.State
 	batch        []*operation
 	appliedCount int
-	start        time.Time
 	// V of baseReaders must confirm the base of a speculative revision.
 	base        revisioned.Revision
 	baseReaders diskset.Mask
@@ -62,7 +60,7 @@ func (k *keyState) startCommit(held *heldLock, next *record.State, batch []*oper
 		panic(fmt.Sprintf("commit of key=%q with token=%d hasData=%v", k.key.Name, held.token, next.HasData()))
 	}
 	c := &commit{
-		start: time.Now(), key: k, lock: held, state: next, batch: batch, appliedCount: appliedCount, baseReaders: held.baseReaders,
+		key: k, lock: held, state: next, batch: batch, appliedCount: appliedCount, baseReaders: held.baseReaders,
 	}
 	if isSpeculative := c.baseReaders != 0; isSpeculative {
 		c.base = held.latest.Revision
@@ -142,7 +140,6 @@ func (c *commit) IsComplete(accepted diskset.Mask) bool {
 }
 
 func (c *commit) finish(result quorum.Result) {
-	trace.Replication.Add(time.Since(c.start))
 	if result.Err == nil {
 		c.succeed()
 	} else if c.removeFailed() {

@@ -1,7 +1,6 @@
 package holder
 
 import (
-	trace "skerry/internal/base/probe"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
@@ -11,7 +10,6 @@ import (
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
-	"time"
 )
 
 // spareValidatorCount disks are asked beyond the quorum, so that the slowest reply does not count.
@@ -24,19 +22,14 @@ type validation struct {
 	lock  *heldLock
 	state *record.State
 	batch []*operation
-	start time.Time
 }
 
 // validate answers batch from a committed state, or queues it again for a new lock. It does not block.
 func (k *keyState) validate(held *heldLock, state *record.State, batch ...*operation) {
-	if trace.NoValidation.Load() == 1 {
-		k.answerOperations(held, state, batch)
-		return
-	}
-	v := &validation{start: time.Now(), key: k, lock: held, state: state, batch: batch}
+	v := &validation{key: k, lock: held, state: state, batch: batch}
 	voteCount := k.set.ValidationQuorum()
 	v.round.Start(k.set, quorum.Plan{
-		Class: transport.Control, Method: rpc.ValidateRecord, Initial: voteCount + int(trace.Spare.Load()), Minimum: voteCount,
+		Class: transport.Control, Method: rpc.ValidateRecord, Initial: voteCount + spareValidatorCount, Minimum: voteCount,
 		MemoryMethod: rpc.ValidateFromMemory, Fatal: errcode.NewerRevision, Latency: &k.holder.latency.validate,
 	}, v, v.finish)
 }
@@ -79,7 +72,6 @@ func (v *validation) ReadReply(int, *wire.Decoder) {}
 func (v *validation) IsComplete(diskset.Mask) bool { return true }
 
 func (v *validation) finish(result quorum.Result) {
-	trace.Validation.Add(time.Since(v.start))
 	if result.Err != nil {
 		v.key.retryUnderNewLock(v.lock, v.batch)
 		return

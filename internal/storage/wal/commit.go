@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"skerry/internal/base/probe"
 	"slices"
 	"time"
 
@@ -157,7 +156,6 @@ func (c *committer) commitGroup() error {
 		return err
 	}
 	c.lastDuration = duration
-	probe.Commit.Add(duration)
 	if l.device.IsFileRotating(oldest.segment.Path) {
 		l.device.Scheduler.CountCommitBytes(len(oldest.data))
 	}

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"skerry/internal/base/probe"
 	"time"
 
 	"skerry/internal/storage/pagecache"
@@ -36,11 +35,6 @@ func (c *committer) paceCommit() {
 		return
 	}
 	interval := min(l.options.GetRoundTrip().Round(commitIntervalStep), maxCommitInterval)
-	if probe.PaceInterval.Load() >= 0 {
-		interval = probe.Microseconds(&probe.PaceInterval)
-	}
-	start := time.Now()
-	defer func() { probe.Pace.Add(time.Since(start)) }()
 	if interval > 0 && c.lastDuration >= minPacedCommitDuration {
 		time.Sleep(interval - time.Duration(time.Now().UnixNano())%interval)
 	} else if size := l.GetPendingSize(); size > 0 && size <= maxSmallCommitSize {
