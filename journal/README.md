@@ -85,6 +85,7 @@ The first line of an entry says whether its decision is current, superseded or r
 ## Peer transport
 
 - [Moving keys away from overloaded and stalled servers](overloaded-holders.md)
+- [What 48 machines wait for](waits-on-48-machines.md)
 - [A server that is slow but alive](starved-server.md)
 - [One expected delay for each disk and class](expected-delay.md)
 - [An own peer transport](own-transport.md)
