@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/maintenance/erase"
 	"skerry/internal/maintenance/pack"
 	"skerry/test/cluster"
 	"skerry/test/history"
@@ -68,11 +69,13 @@ func TestPacksAndVersionsUnderFaults(t *testing.T) {
 	stopWorkload()
 
 	// The command also waits until the extents that the packs have replaced are gone.
-	output, err := f.RunCommand("heal", "compact", bucket, "--config", f.ConfigFile)
+	result, err := erase.Command{
+		Bucket: bucket, Advance: f.admin.AdvanceErasure, UnreachableTimeout: recoveryTimeout, OnProgress: func(erase.PhaseProgress) {},
+	}.Run(t.Context())
 	require.NoError(t, err)
-	require.Contains(t, string(output), "on 4 of 4 disks")
+	require.True(t, result.IsComplete(), "result=%+v", result)
 	for _, key := range keys {
-		require.NoError(t, f.checkShards(key))
+		f.WaitUntil(recoveryTimeout, func() error { return f.checkShards(key) }) // The packing continues.
 	}
 	f.Kill(in.random.IntN(4))
 	f.readBack()
