@@ -11,7 +11,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 
-from processes import BenchmarkError, Process, poll_condition
+from processes import BenchmarkError, Process, poll_condition, run_command
 from s3 import send_http_request, send_signed_request
 
 from fullsize.setup import BUCKET, REPLACED_SERVER, Event, EventLog, Setup
@@ -76,6 +76,11 @@ class Client:
 
     def wait_for_status(self, is_reached: Callable[[Event], bool], timeout_seconds: float) -> bool:
         return poll_condition(lambda: bool((status := self.fetch_status()) and is_reached(status)), timeout_seconds, interval_seconds=1)
+
+    def set_duty_cycle(self, duty_cycle: str) -> None:
+        """The value "default" restores the configured limits."""
+        limits = ("--min", duty_cycle, "--max", duty_cycle) if duty_cycle != "default" else ()
+        run_command(self.setup.binary, "heal", "throttle", "--config", self.setup.config_path, *limits)
 
     def load_manifests(self) -> None:
         if not self.wait_for_status(lambda status: status["state"] == "healthy", 120):

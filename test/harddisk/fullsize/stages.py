@@ -166,9 +166,14 @@ class Stages:
         if not self.options.load_factors:
             self.measure_faults("fault-extents", self.options.repeats)
             return
-        exponents = self.options.zipf_exponents
-        for number, exponent, factor in itertools.product(range(1, self.options.repeats + 1), exponents, self.options.load_factors):
-            name = f"fault-extents-{factor}x-{f'zipf{exponent}-' if exponent != '0.99' else ''}{number}"
+        options = self.options
+        for number, duty_cycle, exponent, factor in itertools.product(
+            range(1, options.repeats + 1), options.duty_cycles, options.zipf_exponents, options.load_factors
+        ):
+            variants = [f"zipf{exponent}"] * (exponent != "0.99") + [f"duty{duty_cycle}"] * (duty_cycle != "default")
+            name = "-".join([f"fault-extents-{factor}x", *variants, str(number)])
+            if self.client and options.duty_cycles != ["default"]:
+                self.client.set_duty_cycle(duty_cycle)
             self.measure_pipeline(name, FAULT_SECONDS, pauses_server=True, load_factor=factor, zipf_exponent=exponent)
 
     def run_half_index(self) -> None:
