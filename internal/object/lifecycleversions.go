@@ -142,7 +142,7 @@ func (p *LifecyclePass) removeExpiredVersions(ctx context.Context, write *client
 	removals := make([]record.Removal, len(entry.versions))
 	for index, version := range entry.versions {
 		// Since the listing, the version may have lost a tag, or become current again.
-		removals[index] = record.Removal{ID: version.ID, IfStamp: version.Stamp, KeepsCurrent: !entry.isOnlyVersion}
+		removals[index] = record.Removal{ID: version.ID, IfStamp: version.Stamp, KeepsCurrent: !entry.isOnlyVersion, IsNull: version.IsNull}
 	}
 	outcomes, err := p.store.RemoveVersions(ctx, write, p.bucket, key, removals)
 	for index, version := range entry.versions {

@@ -86,7 +86,7 @@ func (s *Store) removeIfMatching(ctx context.Context, write *client.ClientWrite,
 			return s3error.ErrPreconditionFailed
 		}
 		// The ETag of an ID never changes.
-		removal := record.Write{Removals: []record.Removal{{ID: stored.Version.ID}}, BypassesGovernance: entry.BypassesGovernance}
+		removal := record.Write{Removals: []record.Removal{{ID: stored.Version.ID, IsNull: stored.Version.IsNull}}, BypassesGovernance: entry.BypassesGovernance}
 		if stored.Version.ID.IsZero() {
 			removal = record.Write{Removals: []record.Removal{{ID: record.NullVersionID}}, Condition: stored.RequireUnchanged()}
 		}

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 
@@ -46,7 +45,8 @@ func GetLowestOrder(id record.VersionID) Order {
 // further writes. Unless the key still has the write's result, only a lower bound is then known.
 func findOrder(request *forward.Request, reply *forward.Reply, wasResolved bool) Order {
 	write, current, added := request.Write, &reply.Value, reply.Result.Version.ID
-	isCurrent := len(write.Removals) == 0 && added == current.Version.ID && write.ETag == current.ETag && bytes.Equal(write.Meta, current.Meta)
+	// Meta is no evidence, because a change of tags or a move may have followed.
+	isCurrent := len(write.Removals) == 0 && added == current.Version.ID && write.ETag == current.ETag
 	switch {
 	case isCurrent:
 		return GetCurrentOrder(current)

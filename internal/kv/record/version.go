@@ -88,6 +88,8 @@ type Removal struct {
 	IfStamp revisioned.Revision
 	// KeepsCurrent leaves the version alone if it is the current one.
 	KeepsCurrent bool
+	// IsNull says that clients know ID as the null version. Only the gateway uses it, for the version's event.
+	IsNull bool
 }
 
 // MaxRemovalCount bounds Write.Removals, so that their entries fit in a head.

@@ -39,12 +39,19 @@ func (o *Outbox) resolveIntents(ctx context.Context, intents []event.Event) (don
 			entries = append(entries, entry{queue: e.Target, encoded: e.Append(nil)})
 		}
 	}
-	for _, chunk := range splitBySize(entries, func(e entry) int { return len(e.encoded) }) {
-		if _, err := o.submit(ctx, anyLane, &submission{entries: chunk, waitsForCommit: true}); err != nil {
-			return 0, err
-		}
+	if err := o.submitEntries(ctx, entries); err != nil {
+		return 0, err
 	}
 	return len(intents), cmp.Or(failures...)
+}
+
+func (o *Outbox) submitEntries(ctx context.Context, entries []entry) error {
+	for _, chunk := range splitBySize(entries, func(e entry) int { return len(e.encoded) }) {
+		if _, err := o.submit(ctx, anyLane, &submission{entries: chunk, waitsForCommit: true}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // splitBySize divides items into chunks for one submission each.

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"skerry/internal/base/clock"
 	"skerry/internal/base/fair"
 	"skerry/internal/base/worker"
@@ -23,6 +25,8 @@ const (
 	minCommitInterval = 5 * time.Millisecond
 	// maxIntentAge exceeds the retries of a write. Its gateway has then probably failed.
 	maxIntentAge = 10 * time.Second
+	// warningInterval limits the log during an outage.
+	warningInterval = 10 * time.Minute
 
 	// The sum of these and of a few submissions bounds a head, and is below record.MaxDataSize.
 	maxEventBytes          = 1 << 20
@@ -121,11 +125,17 @@ func (l *lane) removeIntent(id uint64) {
 func (l *lane) run(ctx context.Context) {
 	workerContext, stopWorkers := context.WithCancel(ctx)
 	l.startTask(workerContext, "spill events", l.spillWakeup, l.spillQueue)
+	warnings := rate.Sometimes{Interval: warningInterval}
 	for isOwner := true; isOwner && ctx.Err() == nil; {
 		startTime := time.Now()
 		// A last step stores the intents for the next owner.
 		isOwner = l.outbox.isOwner(l.index)
 		if err := l.runStep(ctx); err != nil {
+			if isOwner && ctx.Err() == nil {
+				warnings.Do(func() {
+					l.outbox.options.Logger.Warn("events cannot be stored in a lane, so gateways use others", "cause", err)
+				})
+			}
 			l.refuseSubmissions(err)
 			clock.Sleep(ctx, pollInterval/4)
 			continue
@@ -139,6 +149,23 @@ func (l *lane) run(ctx context.Context) {
 	l.refuseSubmissions(errNotOwner)
 	stopWorkers()
 	l.workers.Wait()
+	if entries := l.listUnstoredIntents(); len(entries) > 0 {
+		l.outbox.runTask(func() { _ = l.outbox.submitEntries(ctx, entries) }) // Their gateways are probably running, too.
+	}
+}
+
+// listUnstoredIntents returns what the last step has failed to commit, usually because the next owner was faster.
+func (l *lane) listUnstoredIntents() (entries []entry) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for id, intent := range l.intents {
+		if _, isStored := l.committed.intents[id]; !isStored {
+			for _, encoded := range intent.events {
+				entries = append(entries, entry{queue: intentQueue, encoded: encoded})
+			}
+		}
+	}
+	return entries
 }
 
 func (l *lane) waitForWork(ctx context.Context) {

@@ -88,12 +88,22 @@ func (o *Outbox) Start() {
 	o.runTask(func() {
 		for clock.Sleep(o.lifetime, pollInterval) {
 			for index := range laneCount {
-				if o.options.Transport.GetFormatVersion() >= format.Version5 && o.isOwner(index) && o.options.MayExist(o.locateHead(index)) {
+				if o.copyLanes()[index] == nil && o.isOwner(index) && o.hasHead(index) {
 					o.openLane(index)
 				}
 			}
 		}
 	})
+}
+
+// hasHead takes no lock, and usually sends no message in a cluster without events.
+func (o *Outbox) hasHead(laneIndex int) bool {
+	key := o.locateHead(laneIndex)
+	if o.options.Transport.GetFormatVersion() < format.Version5 || !o.options.MayExist(key) {
+		return false
+	}
+	entries, _, _ := o.options.Records.Scan(o.lifetime, record.ScanRequest{IsSingleSlot: true, Prefix: key.Name, Limit: 1}) // The next poll repeats it.
+	return len(entries) > 0
 }
 
 // Close stops all goroutines of the Outbox. What they have not committed is repeated by a gateway or by the next owner.
@@ -164,6 +174,8 @@ func (o *Outbox) handleSubmission(request *transport.Request) {
 		request.Fail(d.Err())
 		return
 	}
+	// A gateway chooses its own lane only if all others fail. One crash would take the intent and the write's outcome.
+	s.waitsForCommit = s.waitsForCommit || len(s.intent) > 0 && request.From == o.options.Transport.Self()
 	// Two owners would fail each other's commits.
 	var owned *lane
 	if o.isOwner(index) {

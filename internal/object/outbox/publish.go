@@ -74,7 +74,7 @@ func (w Writer) Write(ctx context.Context, key record.Key, write record.Write) (
 	changes[0].Size = w.size
 	for index, removal := range write.Removals {
 		changes = append(changes[:index], changes[0])
-		changes[index].VersionID = record.Version{ID: removal.ID, IsNull: removal.ID == record.NullVersionID}.FormatID()
+		changes[index].VersionID = record.Version{ID: removal.ID, IsNull: removal.IsNull || removal.ID == record.NullVersionID}.FormatID()
 	}
 	// Nobody repeats an expiry, and the repetition of these writes fails, or costs a long upload.
 	isExpiry := origin.GetEventType() == event.Expire

@@ -110,7 +110,7 @@ func (o *Outbox) selectLane() (selected int) {
 		if stored := o.failureTimes[index].Load(); stored != nil {
 			failedAt = *stored
 		}
-		// An intent in this server's own memory would be lost together with the write's outcome.
+		// An intent in this server's own lane would have to wait for a commit.
 		if time.Since(failedAt) >= avoidancePeriod && o.options.Records.FindHolder(key) != self {
 			return index
 		}
