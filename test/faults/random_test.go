@@ -75,6 +75,9 @@ func testRandomFaults(t *testing.T, usesVersions bool) {
 	f.waitUntilHealthy()
 	f.writeWithSkewedClocks("skewed/")
 	f.Logf("%d reads met a bad sector", f.CountFailedReads())
+	if *packAge > 0 {
+		f.requirePackedObjects()
+	}
 	in.restartWithout(in.random.Perm(*serverCount)[:in.parityCount])
 	f.readBack()
 }

@@ -64,8 +64,11 @@ func (p *Packer) RunCompactionStep(ctx context.Context) (time.Duration, error) {
 	if cycle.remainingRangeCount == 0 && (time.Since(cycle.completedAt) >= p.getPassInterval() || p.isRetiring() || p.isSpaceLow()) {
 		cycle.remainingRangeCount = rangeCount
 	}
-	if cycle.remainingRangeCount == 0 || !p.IsVoting() {
+	if cycle.remainingRangeCount == 0 {
 		return p.getPollInterval(), nil
+	}
+	if !p.IsVoting() || !p.FindServingDisks().Has(p.Set.Position) {
+		return minPassInterval, nil
 	}
 	firstRange := cycle.nextRange
 	var sample []auditedPack

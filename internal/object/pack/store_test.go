@@ -13,22 +13,28 @@ import (
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
+	"skerry/internal/maintenance/heal"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/multipart"
 	"skerry/internal/object/pack"
+	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/testobject"
 )
 
 const bucket, memberSize = testobject.Bucket, 200_001
 
+// collectionTime covers the search, the age limit, the proof and the grace period of garbage collection.
+const collectionTime = 30 * time.Second
+
 type fixture struct{ *testobject.Fixture }
 
 // runWithCluster has one set of 3+1, in which only the test creates and removes packs.
 func runWithCluster(t *testing.T, test func(fixture)) {
-	testobject.RunWithOptions(t, testnode.Options{ServerCount: 4}, func(f *testobject.Fixture) {
-		time.Sleep(5 * time.Minute) // The first audit has ended, and the next is a day later.
+	testobject.RunWithOptions(t, testnode.Options{ServerCount: 4, Heal: heal.Settings{GarbageGrace: time.Second}}, func(f *testobject.Fixture) {
+		// An audit would remove the test's packs. The first has ended by now, and the next is a day later.
+		time.Sleep(5 * time.Second)
 		test(fixture{f})
 	})
 }
@@ -89,7 +95,7 @@ func (f fixture) removePack(p *pack.Pack) {
 
 func (f fixture) requireExtentsAfterCollection(objectCount, packCount int) {
 	f.Helper()
-	time.Sleep(testobject.CollectionTime)
+	time.Sleep(collectionTime)
 	counts := f.CountExtents()
 	require.Equal(f, []int{objectCount, packCount, 0}, []int{counts[recordname.KindObject], counts[recordname.KindPack], counts[recordname.KindPart]})
 }
@@ -304,5 +310,55 @@ func TestNoPackIsWrittenBeforeTheUpgradeIsFinalized(t *testing.T) {
 		_, member := f.putMember("key", memberSize)
 		_, err := f.Writer.Packs.Create(f.Ctx, f.newRequest(member))
 		require.ErrorIs(f, err, format.ErrNotFinalized)
+	})
+}
+
+func TestQuarantinedPackGetsNoMember(t *testing.T) {
+	runWithCluster(t, func(f fixture) {
+		data, member := f.putMember("key", 4*memberSize)
+		request := f.newRequest(member)
+		request.Throttle = func(work func()) {
+			work()
+			var ids []disk.ExtentID
+			require.NoError(f, f.Writer.Replicas.Store(0).ScanExtentParents(request.Ref.FormatName(), func(parent string, id disk.ExtentID) bool {
+				if parent == request.Ref.FormatName() {
+					ids = append(ids, id)
+				}
+				return false
+			}))
+			require.NoError(f, testobject.GetError(f.Writer.Extents.Quarantine(f.Ctx, 0, ids)))
+		}
+		_, err := f.Writer.Packs.Create(f.Ctx, request)
+		require.ErrorIs(f, err, extent.ErrQuarantined)
+		require.Nil(f, f.ReadStored("key", "").FindPackRange())
+		f.RequireContent("key", data)
+	})
+}
+
+func TestLockedVersionKeepsItsProtection(t *testing.T) {
+	runWithCluster(t, func(f fixture) {
+		require.NoError(f, f.Writer.Buckets.SetVersioning(f.Ctx, bucket, protocol.VersioningEnabled))
+		require.NoError(f, f.Writer.Buckets.SetObjectLock(f.Ctx, bucket, protocol.ObjectLock{IsEnabled: true}))
+		data, member := f.putMember("key", memberSize)
+		versionID := recordname.FormatVersionID(member.VersionID)
+		protect := func(protection protocol.Protection) {
+			request := object.ProtectionRequest{Bucket: bucket, Key: "key", VersionID: versionID, Protection: protection}
+			require.NoError(f, testobject.GetError(f.Writer.Objects.ChangeProtection(f.Ctx, request)))
+		}
+		expected := protocol.Protection{Retention: protocol.NewRetention(protocol.Compliance, time.Now().Add(time.Hour)), LegalHold: protocol.LegalHoldOn}
+		var created *pack.Pack
+		f.createPackWithPause(func(p *pack.Pack) {
+			created = p
+			protect(protocol.Protection{Retention: expected.Retention})
+		}, member)
+		f.PutObject("key", []byte("newer"))
+		protect(protocol.Protection{LegalHold: expected.LegalHold})
+		require.True(f, created.IsReferencedBy(f.ReadStored("key", versionID)))
+		require.Equal(f, expected, f.ReadStored("key", versionID).Version.Protection)
+
+		f.removePack(created)
+		f.requireExtentsAfterCollection(1, 0)
+		require.Equal(f, expected, f.ReadStored("key", versionID).Version.Protection)
+		f.RequireSelection(object.GetRequest{Key: "key", VersionID: versionID}, data)
 	})
 }

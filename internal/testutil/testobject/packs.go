@@ -1,17 +1,12 @@
 package testobject
 
 import (
-	"time"
-
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format/recordname"
 	"skerry/internal/object/codec"
 	"skerry/internal/storage/disk"
 )
-
-// CollectionTime covers the garbage collection of an extent with the default grace period.
-const CollectionTime = 70 * time.Second
 
 // ReadStored returns the record of one version of key. An empty versionID selects the current one.
 func (f *Fixture) ReadStored(key, versionID string) *codec.ObjectRecord {
