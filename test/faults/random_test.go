@@ -223,6 +223,9 @@ func (in *injector) startClients() {
 	in.stopClients = in.startWorkload(history.Workload{
 		Seed: in.random.Uint64(), ClientCount: 32, SkewedClientCount: 8, Rate: *requestRate, UsesVersions: in.usesVersions,
 	})
+	if *packAge > 0 {
+		in.addMediumClients()
+	}
 }
 
 // restoreRedundancy requires healing to complete under load. It then stops the

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/base/worker"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/maintenance/heal"
@@ -31,7 +32,7 @@ const (
 	mediumDataBytes = 192 << 20
 	// mediumReadRate is 11% of a set's requests at the peak.
 	mediumReadRate = 120
-	packAge        = 90 * time.Second
+	packAge        = 45 * time.Second
 )
 
 // mediumObjects is a set of objects of zeros, which take no memory.
@@ -95,12 +96,17 @@ func createMediumObjects(t *testing.T, drawSize func() int) *mediumObjects {
 			totalBytes += m.sizes[key]
 		}
 	}
-	c.loadKeys(m.keys, func(_ int, key string) { m.putObject(key) })
+	m.putObjects(m.keys)
 	return m
 }
 
-func (m *mediumObjects) putObject(key string) {
-	assert.Equal(m.t, http.StatusOK, m.sender.sendRequest(request{method: http.MethodPut, target: "/" + key, body: make([]byte, m.sizes[key])}).Code)
+func (m *mediumObjects) putObjects(keys []string) {
+	const concurrency = 4
+	m.SetDisksInstant(true)
+	defer m.SetDisksInstant(false)
+	worker.RunConcurrently(keys, concurrency, func(_ int, key string) {
+		assert.Equal(m.t, http.StatusOK, m.sender.sendRequest(request{method: http.MethodPut, target: "/" + key, body: make([]byte, m.sizes[key])}).Code)
+	})
 }
 
 func (m *mediumObjects) getObject(key string) (isSuccess bool) {
@@ -117,11 +123,11 @@ func (m *mediumObjects) changeObjects(random *rand.Rand, changedRatio float64, d
 	for _, key := range m.keys[:count] {
 		m.sizes[key] = drawSize()
 	}
-	m.loadKeys(m.keys[:count], func(_ int, key string) { m.putObject(key) })
+	m.putObjects(m.keys[:count])
 }
 
 func (m *mediumObjects) waitForPacking() {
-	const collectionTime = time.Minute
+	const collectionTime = 25 * time.Second
 	time.Sleep(2*packAge + collectionTime)
 }
 

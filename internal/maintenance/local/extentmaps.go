@@ -22,6 +22,8 @@ const extentMapConcurrency = 8
 // ExtentMap lists the extents in the disk's set that any local revision of a record references.
 type ExtentMap struct {
 	Extents []extent.Extent
+	// PackNames has the records that own the extents of the packed revisions.
+	PackNames []string
 	// Err means that Extents lacks those of unreadable revisions.
 	Err error
 	// SizeErr is codec.ErrSizeMismatch for a revision whose extents are all listed, but lack bytes of the object.
@@ -48,6 +50,7 @@ func (d *Disk) ReadExtentMaps(ctx context.Context, names []string) []ExtentMap {
 		for _, revision := range recordRevisions {
 			extents, err := d.listExtents(ctx, revision)
 			extentMap.Extents = append(extentMap.Extents, extents...)
+			extentMap.PackNames = append(extentMap.PackNames, d.listPackNames(&revision.value)...)
 			extentMap.Err = errors.Join(extentMap.Err, err)
 			if err == nil && extentMap.SizeErr == nil {
 				extentMap.SizeErr = d.checkExtentSizes(revision.value)
@@ -58,6 +61,16 @@ func (d *Disk) ReadExtentMaps(ctx context.Context, names []string) []ExtentMap {
 		}
 	})
 	return extentMaps
+}
+
+func (d *Disk) listPackNames(value *record.Value) (names []string) {
+	for _, version := range value.ListVersions() {
+		stored, _ := codec.DecodeObject(version) // listExtents reports the error.
+		if packed := stored.FindPackRange(); packed != nil && packed.Pack.Set == d.Set.Index {
+			names = append(names, packed.GetRef().FormatName())
+		}
+	}
+	return names
 }
 
 // checkExtentSizes runs only on the first disk of a set. All disks have the same record, and status would

@@ -28,6 +28,8 @@ const (
 	defaultMaxDeadAge = 20 * 24 * time.Hour
 
 	minPassInterval, maxPassInterval = time.Second, 24 * time.Hour
+	// startDelayDivisor makes the scan of the objects wait an hour after a restart, by default.
+	startDelayDivisor = 24
 	// maxPollInterval is how soon a task notices that it is needed or possible again.
 	maxPollInterval = time.Minute
 )
@@ -45,7 +47,7 @@ type Policy struct {
 }
 
 // Stats describes the packs for which one disk is responsible, so those of all disks add up.
-// The sizes are without parity, and are those of the latest pass, which starts when the disk is attached.
+// The sizes are without parity, and are those of the latest pass since the disk was attached.
 type Stats struct {
 	PackCount int64 `json:"packs"`
 	// PackedBytes is the size of the objects in the packs, and DeadBytes that of the deleted ones.
@@ -91,10 +93,12 @@ func New(d *local.Disk, policy Policy) *Packer {
 	policy.MaxDeadAge = cmp.Or(policy.MaxDeadAge, defaultMaxDeadAge)
 	policy.MinMemberCount = cmp.Or(policy.MinMemberCount, d.Set.WriteQuorum())
 	policy.ShardBytes = min(cmp.Or(policy.ShardBytes, defaultShardBytes), defaultShardBytes)
-	return &Packer{
+	p := &Packer{
 		Disk: d, policy: policy, creating: semaphore.NewWeighted(1),
 		scan: objectScan{Traversal: d.ResumeTraversal(scanStateName)}, audit: resumeAuditCycle(d),
 	}
+	p.scan.earliestTime = time.Now().Add(p.getPassInterval() / startDelayDivisor)
+	return p
 }
 
 // GetStats does no I/O.

@@ -162,3 +162,15 @@ func TestObjectsSurviveRandomWritesAndCrashes(t *testing.T) {
 		require.Equal(f, map[recordname.Kind]int{recordname.KindPack: int(stats.PackCount)}, f.CountExtents())
 	})
 }
+
+func TestSweepOfAPrefixVerifiesEachOfItsPacksOnce(t *testing.T) {
+	runWithCluster(t, testnode.Options{}, func(f *fixture) {
+		keys := f.putKeysOfPacker(0, 6, "selected/")
+		f.putKeysOfPacker(1, 6, "other/")
+		f.requireSettledState(2, 0, 0)
+		before := f.Writer.Healer.Status(0).Sweep.VerifiedBytes
+		require.NoError(f, testobject.GetError(f.Writer.Healer.StartSweep(heal.SweepRequest{Bucket: bucket, Key: "selected/"})))
+		time.Sleep(packAge)
+		require.EqualValues(f, f.ReadStored(keys[0], "").FindPackRange().Pack.ShardSize(), f.Writer.Healer.Status(0).Sweep.VerifiedBytes-before)
+	})
+}

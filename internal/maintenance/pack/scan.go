@@ -27,6 +27,11 @@ type objectScan struct {
 	// queue is lost in a restart, and then waits for the next pass.
 	queue        []codec.PackMember
 	pendingBytes int64
+	// earliestTime keeps the scan from adding to the load of a restart.
+	earliestTime time.Time
+	// completedAt and layoutEpoch describe the previous pass.
+	completedAt time.Time
+	layoutEpoch uint64
 }
 
 // RunPackingStep packs the settled objects of one page of the index. One that fails is left to the next pass.
@@ -34,10 +39,18 @@ func (p *Packer) RunPackingStep(ctx context.Context) (time.Duration, error) {
 	if p.policy.MinAge == 0 {
 		return maxPassInterval, nil
 	}
-	if !p.canWritePacks() {
+	s, epoch := &p.scan, p.Replicas.Sets().Layout.Current().Epoch
+	if delay := time.Until(s.earliestTime); delay > 0 {
+		return delay, nil
+	}
+	// A move unpacks its objects, which multiplies their space until the next pass.
+	isDue := !s.IsBetweenPasses() || time.Since(s.completedAt) >= p.getPassInterval() || epoch != s.layoutEpoch
+	if !isDue || !p.canWritePacks() {
 		return p.getPollInterval(), nil
 	}
-	s := &p.scan
+	if s.IsBetweenPasses() {
+		s.layoutEpoch = epoch
+	}
 	err := s.VisitPage(ctx, func(startName string) (string, error) {
 		return p.Store.ScanPage(startName, scanPageSize, func(name string, revisions []revisioned.Record) bool {
 			p.considerRecord(name, revisions[len(revisions)-1])
@@ -58,8 +71,8 @@ func (p *Packer) RunPackingStep(ctx context.Context) (time.Duration, error) {
 		return 0, nil
 	}
 	p.updateStats(func() { p.counters.PendingBytes = s.pendingBytes })
-	s.queue, s.pendingBytes = nil, 0
-	return p.getPassInterval(), nil
+	s.queue, s.pendingBytes, s.completedAt = nil, 0, time.Now()
+	return p.getPollInterval(), nil
 }
 
 // canWritePacks requires every disk, because a pack has no spare shard.

@@ -55,7 +55,11 @@ type pass struct {
 	cost        uint64
 	// isLate means that a scheduled pass is far behind its schedule. It is not stored.
 	isLate bool
+	// verifiedPacks belongs to a partial sweep, and is not stored.
+	verifiedPacks *nameSet
 }
+
+type nameSet map[string]bool
 
 func (p *pass) isPartial() bool { return p.endName != "" }
 
@@ -217,6 +221,9 @@ func (v *verifier) verifyExtentPage(ctx context.Context, p *pass) error {
 			if err := v.verifyExtents(ctx, p, name, extentMaps[index]); err != nil {
 				return err
 			}
+			if err := v.verifyPacks(ctx, p, extentMaps[index].PackNames); err != nil {
+				return err
+			}
 		}
 	}
 	p.nextName = p.pageEnd
@@ -227,6 +234,28 @@ func (v *verifier) verifyExtentPage(ctx context.Context, p *pass) error {
 		p.stage = stageDone
 	default:
 		p.stage = stageShards
+	}
+	return nil
+}
+
+// verifyPacks lets a partial sweep cover its packed objects. A full one reaches the records of the packs by itself.
+func (v *verifier) verifyPacks(ctx context.Context, p *pass, names []string) error {
+	// The members of a pack are mostly neighbours, so forgetting the packs repeats little.
+	const maxVerifiedPackCount = 1 << 16
+	if !p.isPartial() || len(names) == 0 {
+		return nil
+	}
+	if p.verifiedPacks == nil || len(*p.verifiedPacks) >= maxVerifiedPackCount {
+		p.verifiedPacks = &nameSet{}
+	}
+	for _, name := range names {
+		if (*p.verifiedPacks)[name] {
+			continue
+		}
+		if err := v.verifyExtents(ctx, p, name, v.ReadExtentMaps(ctx, []string{name})[0]); err != nil {
+			return err
+		}
+		(*p.verifiedPacks)[name] = true
 	}
 	return nil
 }
