@@ -34,6 +34,8 @@ type healer struct {
 	eraser    *erase.Eraser
 	packer    *pack.Packer
 
+	packDamage *pack.DamageReport
+
 	// failures belong to the tasks that find or repair damage. The others affect only free space.
 	failures []*worker.Failure
 
@@ -70,6 +72,7 @@ func startHealer(d *local.Disk, settings Settings, requests *sweep.Requests) *he
 		cancel:    cancel,
 	}
 	h.isResumingRebuild.Store(stored.IsRebuild)
+	h.packDamage = pack.NewDamageReport(h.packer)
 	transcodePolicy := transcode.DefaultPolicy()
 	transcodePolicy.GarbageGrace = settings.GarbageGrace
 	for _, task := range []worker.Task{
@@ -86,6 +89,7 @@ func startHealer(d *local.Disk, settings Settings, requests *sweep.Requests) *he
 		{Name: "transcoding", Step: transcode.New(d, transcodePolicy).RunStep},
 		{Name: "packing", Owner: fair.Move, Step: h.packer.RunPackingStep},
 		{Name: "compaction of packs", Owner: fair.Move, Step: h.packer.RunCompactionStep},
+		{Name: "members of damaged packs", Owner: fair.Repair, Step: h.packDamage.RunStep, Wakeup: h.packDamage.Wakeup},
 		{Name: "upload expiry", Owner: fair.Expiry, Step: h.expirer.RunExpiryStep},
 		{Name: "tombstone purge", Owner: fair.Purge, Step: h.expirer.RunPurgeStep},
 		{Name: "erasure of log segments", Owner: fair.System, Step: h.eraser.RunLogStep},

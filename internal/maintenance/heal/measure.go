@@ -188,6 +188,7 @@ func (h *healer) listUnrepairable() (count int, listed []UnrepairableObject) {
 			failures[entry.Key] = entry.Failure.Err
 		}
 	}
+	h.packDamage.ReplacePacks(failures)
 	return len(failures), ListFailedObjects(failures)
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	extentclient "skerry/internal/extent/client"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -23,6 +24,7 @@ import (
 	"skerry/internal/maintenance/pack"
 	"skerry/internal/object"
 	"skerry/internal/server"
+	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/testobject"
@@ -172,5 +174,31 @@ func TestSweepOfAPrefixVerifiesEachOfItsPacksOnce(t *testing.T) {
 		require.NoError(f, testobject.GetError(f.Writer.Healer.StartSweep(heal.SweepRequest{Bucket: bucket, Key: "selected/"})))
 		time.Sleep(packAge)
 		require.EqualValues(f, f.ReadStored(keys[0], "").FindPackRange().Pack.ShardSize(), f.Writer.Healer.Status(0).Sweep.VerifiedBytes-before)
+	})
+}
+
+func TestUnrepairablePackIsListedByItsLiveObjects(t *testing.T) {
+	runWithCluster(t, testnode.Options{}, func(f *fixture) {
+		keys := f.putKeysOfPacker(0, 12, "")
+		f.requireSettledState(1, 0, 0)
+		f.deleteKeys(keys[0])
+		id := f.ReadStored(keys[1], "").FindPackRange().Pack.ID
+		require.NoError(f, testobject.GetError(f.Writer.Extents.Quarantine(f.Ctx, 0, []disk.ExtentID{id})))
+		require.NoError(f, f.Writer.Extents.Remove(f.Ctx, 0, []extentclient.Quarantined{{ID: id, Positions: 0b0011}}))
+		damaged := f.Cluster.Nodes[f.Writer.Sets.Get(0).Servers[0]]
+		require.NoError(f, testobject.GetError(damaged.Healer.StartSweep(heal.SweepRequest{})))
+		var listedKeys []string
+		for range 2 {
+			time.Sleep(2 * packAge)
+			listedKeys = nil
+			for _, listed := range damaged.Healer.Status(0).Unrepairable {
+				listedKeys = append(listedKeys, listed.Key)
+			}
+		}
+		require.Equal(f, keys[1:], listedKeys)
+
+		f.deleteKeys(keys[1:]...)
+		f.requireSettledState(0, 0, 0)
+		f.Cluster.WaitUntilHealthy()
 	})
 }
