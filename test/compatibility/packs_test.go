@@ -20,7 +20,7 @@ func isPacked(t *testing.T, c *cluster.Cluster, path string) bool {
 	// The command fails while a disk lacks a shard, and then prints the location too.
 	output, _ := c.RunCommand("locate", "--json", "--config", c.ConfigFile, path)
 	var location admin.ObjectLocation
-	if err := json.Unmarshal([]byte(output), &location); err != nil {
+	if err := json.Unmarshal(output, &location); err != nil {
 		t.Logf("locate path=%q: %v", path, err)
 	}
 	return len(location.Extents) > 0 && location.Extents[0].PackedBytes > 0

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/base/clock"
 	"skerry/internal/maintenance/erase"
 	"skerry/internal/maintenance/pack"
 	"skerry/test/cluster"
@@ -79,4 +81,40 @@ func TestPacksAndVersionsUnderFaults(t *testing.T) {
 	}
 	f.Kill(in.random.IntN(4))
 	f.readBack()
+}
+
+// addMediumClients adds enough objects above the inline limit to fill packs. Most stay unchanged for several seconds.
+func (in *injector) addMediumClients() {
+	const clientCount, keyCount, minSize, maxSize = 8, 300, 129 << 10, 400 << 10
+	keys, seed, stopOthers := formatKeys("medium/", keyCount), in.random.Uint64(), in.stopClients
+	stop := startTasks(in.T, clientCount, func(ctx context.Context, index int) {
+		for random := rand.New(rand.NewPCG(seed, uint64(index))); clock.Sleep(ctx, 100*time.Millisecond); {
+			server, key := random.IntN(*serverCount), keys[random.IntN(keyCount)]
+			switch choice := random.IntN(10); {
+			case choice < 4:
+				in.recorder.Put(server, history.Write{Key: key, Size: minSize + random.IntN(maxSize-minSize)})
+			case choice < 5:
+				in.recorder.Delete(server, key, 0)
+			default:
+				in.recorder.Get(server, key)
+			}
+		}
+	})
+	in.stopClients = func() {
+		stop()
+		stopOthers()
+	}
+}
+
+// requirePackedObjects fails a run whose history says nothing about packs.
+func (f *fixture) requirePackedObjects() {
+	packedCount, packIDs := 0, map[string]bool{}
+	for _, key := range f.recorder.ListKeys() {
+		if extents := f.locateObject(key).Extents; len(extents) > 0 && extents[0].PackedBytes > 0 {
+			packedCount++
+			packIDs[extents[0].ID] = true
+		}
+	}
+	f.Logf("%d current objects are in %d packs", packedCount, len(packIDs))
+	require.Positive(f, packedCount)
 }

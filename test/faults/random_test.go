@@ -75,7 +75,7 @@ func testRandomFaults(t *testing.T, usesVersions bool) {
 	f.waitUntilHealthy()
 	f.writeWithSkewedClocks("skewed/")
 	f.Logf("%d reads met a bad sector", f.CountFailedReads())
-	if *packAge > 0 {
+	if *faultsUsePacks {
 		f.requirePackedObjects()
 	}
 	in.restartWithout(in.random.Perm(*serverCount)[:in.parityCount])
@@ -223,7 +223,7 @@ func (in *injector) startClients() {
 	in.stopClients = in.startWorkload(history.Workload{
 		Seed: in.random.Uint64(), ClientCount: 32, SkewedClientCount: 8, Rate: *requestRate, UsesVersions: in.usesVersions,
 	})
-	if *packAge > 0 {
+	if *faultsUsePacks {
 		in.addMediumClients()
 	}
 }

@@ -26,6 +26,8 @@ const maxStripesInFlight = 5
 // errRestartExtent reports that an extent has lost a required disk while all its bytes are in memory.
 var errRestartExtent = errors.New("extent must be written again")
 
+var errDisksOmitted = errors.New("the other disks were unresponsive or excluded")
+
 // stripeWriter encodes one extent and streams it to the disks of its set.
 type stripeWriter struct {
 	client *Client
@@ -357,5 +359,5 @@ func (w *stripeWriter) deactivate(position int, cause error) {
 
 func (w *stripeWriter) describeUnavailability() error {
 	return fmt.Errorf("write %v: set=%d, diskCount=%d, writeQuorum=%d: %w: %w",
-		w.extent, w.set, w.active.Count(), w.getQuorumSize(), extent.ErrUnavailable, errors.Join(w.diskErrors...))
+		w.extent, w.set, w.active.Count(), w.getQuorumSize(), extent.ErrUnavailable, cmp.Or(errors.Join(w.diskErrors...), errDisksOmitted))
 }

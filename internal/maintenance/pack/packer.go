@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"skerry/internal/base/clock"
 	"skerry/internal/extent"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/protocol"
@@ -30,6 +31,9 @@ const (
 	minPassInterval, maxPassInterval = time.Second, 24 * time.Hour
 	// startDelayDivisor makes the scan of the objects wait an hour after a restart, by default.
 	startDelayDivisor = 24
+	// retryDelay exceeds the time for which writes avoid a disk that was late.
+	retryDelay      = 15 * time.Second
+	maxAttemptCount = 3
 	// maxPollInterval is how soon a task notices that it is needed or possible again.
 	maxPollInterval = time.Minute
 )
@@ -167,10 +171,20 @@ func (p *Packer) packMembers(ctx context.Context, queue []codec.PackMember, isLa
 			break
 		}
 		var packedBytes int64
-		packedBytes, err = p.createPack(ctx, queue[:count])
+		packedBytes, err = p.createPackWithRetries(ctx, queue[:count])
 		queue, swappedBytes = queue[count:], swappedBytes+packedBytes
 	}
 	return queue, swappedBytes, err
+}
+
+// createPackWithRetries outlasts one late disk, which fails a pack because that has no spare shard.
+func (p *Packer) createPackWithRetries(ctx context.Context, members []codec.PackMember) (swappedBytes int64, err error) {
+	for attemptCount := 1; ; attemptCount++ {
+		swappedBytes, err = p.createPack(ctx, members)
+		if err == nil || attemptCount == maxAttemptCount || !clock.Sleep(ctx, min(retryDelay, p.getPollInterval())) || !p.canWritePacks() {
+			return swappedBytes, err
+		}
+	}
 }
 
 func (p *Packer) createPack(ctx context.Context, members []codec.PackMember) (swappedBytes int64, err error) {

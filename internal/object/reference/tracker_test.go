@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -12,6 +13,7 @@ import (
 	"skerry/internal/kv/protocol"
 	"skerry/internal/object/codec"
 	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testobject"
 )
 
@@ -71,6 +73,21 @@ func TestNoncurrentNullVersionReferencesItsExtents(t *testing.T) {
 			require.NoError(f, err)
 			require.Equal(f, []bool{true}, isReferenced)
 			f.PutObject("key", nil)
+		}
+	})
+}
+
+func TestInspectionWaitsForAServerThatRequestsAvoid(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		const slowServer = 3
+		f.PutObject("key", f.GenerateData(testobject.ExtentSize))
+		extents, err := f.ReadStored("key", "").ListExtents()
+		require.NoError(f, err)
+		f.Cluster.Network.SetLink(f.Cluster.Address(slowServer), f.Cluster.Address(0), memnet.Link{Delay: 150 * time.Millisecond})
+		time.Sleep(10 * time.Second)
+		require.False(f, f.Writer.Transport.Health().IsResponsive(slowServer))
+		for position, shard := range f.Writer.Extents.Inspect(f.Ctx, extents[0].Set, extents[0], true) {
+			require.NoError(f, shard.Err, "position=%d", position)
 		}
 	})
 }
