@@ -92,9 +92,7 @@ type Heal struct {
 	UploadExpiry time.Duration `yaml:"upload_expiry,omitempty"`
 	TombstoneAge time.Duration `yaml:"tombstone_age,omitempty"`
 	ErasureLimit time.Duration `yaml:"erasure_limit,omitempty"`
-	// PackAge is off by default until the fault tests cover packs. It lowers the space of objects of 128 KiB to 4 MiB
-	// from up to 3.5 to 1.4 times their size. Set it to 168h on a test cluster. See journal/packs.md.
-	PackAge time.Duration `yaml:"pack_age,omitempty"`
+	PackAge      time.Duration `yaml:"pack_age,omitempty"`
 }
 
 // Layout describes the initial layout, from which all later ones derive. It must not change

@@ -25,7 +25,7 @@ import (
 	"skerry/internal/testutil/virtualtime"
 )
 
-var measuresPacks = flag.Bool("load.packs", false, "run TestPackedMediumObjects, which takes a minute for each size")
+var measuresPacks = flag.Bool("load.packs", false, "run TestPackedMediumObjects, which takes minutes for each size")
 
 const (
 	// mediumDataBytes fills two packs. The keys have one packer, as if the set held 16 times as much.
@@ -58,7 +58,9 @@ func TestPackedMediumObjects(t *testing.T) {
 				m.waitForPacking()
 				rawRatio, seekCount := m.measureState("packed", smallKeys)
 				assert.LessOrEqual(t, rawRatio, 1.45)
-				assert.LessOrEqual(t, seekCount, 1.3)
+				if sizesKiB[0] <= 2048 { // Fewer larger objects than a full pack has are concatenated.
+					assert.LessOrEqual(t, seekCount, 1.3)
+				}
 				// The first round leaves the dead bytes below their limit, and the second exceeds it.
 				for _, changedRatio := range []float64{0.08, 0.3} {
 					m.changeObjects(random, changedRatio, drawSize)

@@ -25,6 +25,8 @@ const (
 	maxMemberBytes = 4 << 20
 	// defaultShardBytes makes a pack of 12+4 96 MiB, which its server holds in memory.
 	defaultShardBytes = 8 << 20
+	// defaultMinAge excludes the temporary files of a pipeline.
+	defaultMinAge = 7 * 24 * time.Hour
 	// defaultMaxDeadAge leaves a third of 30 days for finding a dead member, for outages and for garbage collection.
 	defaultMaxDeadAge = 20 * 24 * time.Hour
 
@@ -38,9 +40,9 @@ const (
 	maxPollInterval = time.Minute
 )
 
-// Policy selects what to pack and to compact. A zero field other than MinAge selects its default.
+// Policy selects what to pack and to compact. A zero field selects its default.
 type Policy struct {
-	// MinAge is the time since its upload after which an object is packed. Zero packs no further objects.
+	// MinAge is the time since its upload after which an object is packed.
 	MinAge time.Duration
 	// MaxDeadAge is the time from the discovery of a pack's first dead member until its compaction.
 	MaxDeadAge time.Duration
@@ -94,6 +96,7 @@ type Packer struct {
 
 // New returns a Packer that resumes the passes of d.
 func New(d *local.Disk, policy Policy) *Packer {
+	policy.MinAge = cmp.Or(policy.MinAge, defaultMinAge)
 	policy.MaxDeadAge = cmp.Or(policy.MaxDeadAge, defaultMaxDeadAge)
 	policy.MinMemberCount = cmp.Or(policy.MinMemberCount, d.Set.WriteQuorum())
 	policy.ShardBytes = min(cmp.Or(policy.ShardBytes, defaultShardBytes), defaultShardBytes)
@@ -125,7 +128,7 @@ func (p *Packer) updateStats(update func()) {
 // getPassInterval separates two passes over the objects, and two over the packs.
 func (p *Packer) getPassInterval() time.Duration {
 	const passesPerDeadAge = 20
-	return max(minPassInterval, min(cmp.Or(p.policy.MinAge, maxPassInterval), p.policy.MaxDeadAge/passesPerDeadAge, maxPassInterval))
+	return max(minPassInterval, min(p.policy.MinAge, p.policy.MaxDeadAge/passesPerDeadAge, maxPassInterval))
 }
 
 func (p *Packer) getPollInterval() time.Duration { return min(p.getPassInterval(), maxPollInterval) }

@@ -36,9 +36,6 @@ type objectScan struct {
 
 // RunPackingStep packs the settled objects of one page of the index. One that fails is left to the next pass.
 func (p *Packer) RunPackingStep(ctx context.Context) (time.Duration, error) {
-	if p.policy.MinAge == 0 {
-		return maxPassInterval, nil
-	}
 	s, epoch := &p.scan, p.Replicas.Sets().Layout.Current().Epoch
 	if delay := time.Until(s.earliestTime); delay > 0 {
 		return delay, nil
