@@ -157,6 +157,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A model-run check of the catch-up, the upgrade and the caches](check-of-catch-up-and-caches.md)
 - [Checking late, refused and unanswered writes](late-write-checks.md)
 - [Can the simulation fail?](simulation-mutations.md)
+- [Checking packs](checking-packs.md)
 - [Simulating the production code](simulation.md)
 - [Flaky in-process tests](flaky-tests.md)
 - [Flaky tests of real processes](flaky-process-tests.md)

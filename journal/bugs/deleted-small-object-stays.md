@@ -43,3 +43,17 @@ one disk collects an extent for its whole set, and the others must not compact t
 
 **Two waits in a row.** A pack waits 20 days for further deletions. One with shards of up to 256 KiB is in the log, where it would wait 25 more. The first test missed that, because another dead shard
 had made its segment due at about the right time. Such a pack has at most 3 MiB, and now waits 1 day.
+
+## The command's time
+
+At da7b1ea6, with 4 local servers on tmpfs, 6 shared cores and 40,000 objects of 15 KiB, so 605 MiB on each disk. A search of the files found the content before each run, and not after it.
+
+| Before `skerry heal compact` | Time | Written by one disk |
+|---|--:|--:|
+| No deletion | 5.8 s, its fixed waits | Nothing |
+| One deletion (3 runs) | 8.2, 6.7, 7.3 s | 11, 18, 25 MiB |
+| 400 deletions, in every segment; the command names one key | 7.8 s | 8 MiB |
+| The same without an argument (3 runs) | 13.4, 13.5, 12.9 s | 625, 619, 612 MiB |
+
+The second row grows, which we had not expected. A segment's first marks belong to records at the end of the previous one, and compaction copies such a record with its mark.
+The old entry is then a dead duplicate of live content, so the previous segment is dirty for the next run. Each entry is copied that way only once. No hard disk was measured.
