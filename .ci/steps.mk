@@ -104,10 +104,10 @@ newest-haproxy: build
 	export SKERRY_TEST_BINARY=$$BUILD_DIRECTORY/skerry PATH=$$BUILD_DIRECTORY/haproxy/bin:$$PATH
 	go test -count 1 ./test/clients ./test/faults -run 'Proxy|RollingRestart'
 
-# test/healing has its own steps. The other omitted packages of test/ run their servers as processes without the race detector.
+# test/healing has its own steps, and test/events would take several minutes. The other omitted packages of test/ run their servers as processes without the race detector.
 race: build
 	export SKERRY_TEST_BINARY=$$BUILD_DIRECTORY/skerry
-	packages=$$(go list ./test/... ./... | grep -vE '^skerry/test/(clients|cluster|compatibility|faults|healing|load|operations)$$' |
+	packages=$$(go list ./test/... ./... | grep -vE '^skerry/test/(clients|cluster|compatibility|events|faults|healing|load|operations)$$' |
 		grep -vxF $(addprefix -e ,$(virtual_time_packages)))
 	go test -race -timeout 40m -p $(race_package_count) $$packages
 
