@@ -72,9 +72,10 @@ func (d *Disk) IsSetComplete() bool {
 	return usable == d.Set.AllPositions() && d.IsVoting()
 }
 
-// RunSetStateStep reports the state of the set's disks to the pacer.
+// RunSetStateStep reports the state of the set's disks to the pacer, and the pacer's floor to the local disk.
 func (d *Disk) RunSetStateStep(context.Context) (time.Duration, error) {
 	d.Pacer.ObserveSet(d.Set.Index, pace.SetState{LostDiskCount: d.FindLostDisks().Count(), IsRotating: d.IsSetRotating(), Disk: d.Store})
+	d.Store.SetHealingScale(d.Pacer.GetLimits().ComputeHealingScale())
 	return pace.SetStateInterval, nil
 }
 

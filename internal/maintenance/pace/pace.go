@@ -66,6 +66,13 @@ func (p *Pacer) SetLimits(limits Limits) error {
 	return nil
 }
 
+// GetLimits returns the current limits.
+func (p *Pacer) GetLimits() Limits {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.limits
+}
+
 // Status returns the current limits and the server's duty cycle.
 func (p *Pacer) Status() Status {
 	p.mutex.Lock()

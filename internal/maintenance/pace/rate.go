@@ -17,7 +17,7 @@ const (
 	// byteRate is in extent bytes per second. The floor is 62 MB/s, or 7 TB in 31 h.
 	byteRate = 560_000_000
 	// rotatingByteRate makes the floor 280 MB/s, which is more than a hard disk transfers. Unless the
-	// operator lowers the floor, the disks' schedulers thus decide alone how fast a rebuild is.
+	// operator lowers the floor, the disks' schedulers thus decide how fast a rebuild is; see Limits.ComputeHealingScale.
 	rotatingByteRate = 2_520_000_000
 	// RecordCost is the number of extent bytes that are rebuilt in the time of one record.
 	RecordCost = byteRate / recordRate

@@ -50,6 +50,9 @@ func (s *Store) GetLoad() scheduler.Load { return s.device.Scheduler.GetLoad() }
 // ListUsage returns each parent's recent use of the disk. The unit of cost is a nanosecond of disk time.
 func (s *Store) ListUsage() []fair.Usage { return s.device.Scheduler.ListUsage() }
 
+// SetHealingScale lets healing occupy a hard disk for scale times as long at once, which is faster but delays clients more.
+func (s *Store) SetHealingScale(scale float64) { s.device.Scheduler.SetHealingScale(scale) }
+
 // GetDiskTime returns the time for which the disk has served task since it was opened.
 func (s *Store) GetDiskTime(task fair.Owner) time.Duration {
 	return s.device.Scheduler.GetDiskTime(task)

@@ -150,13 +150,27 @@ func (s *Scheduler) computeDueTimeLocked(class Class) time.Time {
 
 func (s *Scheduler) getSeekTimeLocked() time.Duration { return s.classes[Client].meanDiskTime }
 
-// scaleDeadlineLocked lengthens delay while healing competes with Client reads above the peak load.
+// SetHealingScale multiplies the deadlines at which healing yields a hard disk. A scale below 1 has no effect.
+func (s *Scheduler) SetHealingScale(scale float64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.healingScale = scale
+}
+
+// GetHealingScale returns the argument of SetHealingScale, from 1 to maxDeadlineScale.
+func (s *Scheduler) GetHealingScale() float64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return min(max(1, s.healingScale), maxDeadlineScale)
+}
+
+// scaleDeadlineLocked lengthens delay while healing competes with Client reads above the peak load, or by SetHealingScale.
 func (s *Scheduler) scaleDeadlineLocked(delay time.Duration) time.Duration {
 	if heal := &s.classes[Heal]; !heal.isWaiting() && heal.runningCount == 0 {
 		return delay
 	}
 	overload := s.load.smoothReadUtilization / peakReadUtilization
-	return time.Duration(float64(delay) * min(max(1, overload*overload), maxDeadlineScale))
+	return time.Duration(float64(delay) * min(max(1, overload*overload, s.healingScale), maxDeadlineScale))
 }
 
 // computeCommitSlackLocked returns the time until the deadline of the waiting commit.

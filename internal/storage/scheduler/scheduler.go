@@ -59,6 +59,7 @@ type Scheduler struct {
 	runningCount int
 	readers      readerTable
 	headStart    headStart
+	healingScale float64
 	// lastClass is that of the latest call that left a queue.
 	lastClass Class
 	// lastEndTime is the time at which the latest call returned.

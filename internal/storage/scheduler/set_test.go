@@ -147,11 +147,12 @@ func (s *modelledSet) rebuildBatches(ctx context.Context) {
 	}
 }
 
-func simulateFault(t *testing.T, drive string, loadFactor float64, duration time.Duration) *modelledSet {
+func simulateFault(t *testing.T, drive string, loadFactor, healingScale float64, duration time.Duration) *modelledSet {
 	s := &modelledSet{loadFactor: loadFactor, duration: duration, latencies: map[string][]time.Duration{}}
 	for range setDiskCount - 2 {
 		disk := &modelledDisk{drive: modeldisk.NewWithDrive(drive), writes: make(chan chan<- struct{}, writeRate)}
 		disk.SetRotating(true)
+		disk.SetHealingScale(healingScale)
 		go disk.commitWrites()
 		t.Cleanup(func() { close(disk.writes) })
 		s.disks = append(s.disks, disk)
@@ -195,7 +196,7 @@ func TestOnePolicyServesClientsAndARebuildOnEveryDrive(t *testing.T) {
 	} {
 		t.Run(expected.drive, func(t *testing.T) {
 			virtualtime.Test(t, func(t *testing.T) {
-				simulateFault(t, expected.drive, 1, time.Minute).assertResults(t, expected.maxP99, expected.minRebuildRate)
+				simulateFault(t, expected.drive, 1, 1, time.Minute).assertResults(t, expected.maxP99, expected.minRebuildRate)
 			})
 		})
 	}
@@ -213,7 +214,7 @@ func TestDisksKeepUpWithAFaultAboveThePeakLoad(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(expected.loadFactor), func(t *testing.T) {
 			virtualtime.Test(t, func(t *testing.T) {
-				set := simulateFault(t, "datasheet", expected.loadFactor, 15*time.Second)
+				set := simulateFault(t, "datasheet", expected.loadFactor, 1, 15*time.Second)
 				set.assertResults(t, expected.maxP99, expected.minRebuildRate)
 				var refusalCount int64
 				for _, disk := range set.disks {
@@ -223,4 +224,10 @@ func TestDisksKeepUpWithAFaultAboveThePeakLoad(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestHealingScaleRaisesTheRebuildRate(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		simulateFault(t, "datasheet", 1, 3, 10*time.Second).assertResults(t, 260*time.Millisecond, 78e6)
+	})
 }

@@ -207,7 +207,7 @@ func (d containerDevice) ScheduleFlush(class scheduler.Class, flush func(maxSize
 	if s.isServingClients() {
 		maxSize = scheduler.MaxTransferSize
 		if class == scheduler.Heal {
-			maxSize = maxHealFlushSize
+			maxSize = int(maxHealFlushSize * s.device.Scheduler.GetHealingScale())
 		}
 	}
 	s.hasSmallWrites.Store(false)
