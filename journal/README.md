@@ -49,6 +49,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Disk: one I/O scheduler](disk-scheduler.md)
 - [Sharing a hard disk by measured time](disk-time-shares.md)
 - [Giving a rebuild's sources less to do](disk-deadlines.md)
+- [The main job at two and three times the peak load](rebuild-headroom.md)
 - [An own log, with Pebble only as its index](own-log.md)
 
 ## Extents

@@ -1,6 +1,6 @@
 # Giving a rebuild's sources less to do
 
-Status: current. It refines [Sharing a hard disk by measured time](disk-time-shares.md).
+Status: current. It refines [Sharing a hard disk by measured time](disk-time-shares.md), and [a later entry](rebuild-headroom.md) refines it.
 
 ## Problem
 

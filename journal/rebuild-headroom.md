@@ -1,0 +1,67 @@
+# The main job at two and three times the peak load
+
+Status: current. It refines [the scheduler's deadlines](disk-deadlines.md). **No physical disk was measured.**
+
+## Problem
+
+Without flash, the main job had 92 to 100 ms at 59 to 69 MB/s. The targets are 80 ms at 60 MB/s, 90 MB/s within 100 ms by `heal throttle`, 150 ms at 30 MB/s at twice the load (*2x*), and no failure at 3x.
+On shared machines, the rebuild fell to 21 to 34 MB/s while the disks had time left.
+
+## Methods
+
+| Name | What runs |
+|---|---|
+| Event model | A temporary simulation of 14 sources and the rebuilt disk on `drivemodel`, with the policy as 15 parameters. 300 to 400 virtual seconds a point |
+| Set model | `scheduler/set_test.go`: the real scheduler above 14 modelled drives, with pieces of 4.5 MiB. Three runs of 60 s a point; ranges vary by 4 ms |
+| Emulator | `test/harddisk/full-size --scale 0.02 --memory-ratio 4 --warm-up-seconds 8 --load-factors N extents` on an idle host with 32 cores. A temporary build logged each scheduler call |
+
+## Each change
+
+Each row adds to those above. The figures are the set model's medians: the p99 of GET; PUT; range in ms, at the rebuild's MB/s.
+
+| Change | Commit | 1x | 2x | 3x |
+|---|---|--:|--:|--:|
+| Before | 82b95de5 | 77; 83; 92 at 72 | 176; 97; 229 at 28 | 340; 104; 384 at 17, with many refusals |
+| Up to 16 reads in the drive's queue | 7fb69be5 | 77; 83; 87 at 72 | **121; 105; 144** at 29 | 220; 155; 254 at 15, and a few refusals |
+| Healing above its share does not overtake reads | 7f1aa46a | 76; 83; 86 at 71 | 109; 101; **130** at 29 | 224; 155; 260 at 15 |
+| Deadlines grow with the reads' utilization | 7f1aa46a | 75; 84; 87 at 72 | 108; 126; 128 at **38** | 203; 163; 232 at 17 |
+| Commits get a third of the time beside healing | 7f1aa46a | 80; **74**; 89 at 70 | 111; 107; 128 at 36 | 213; 159; 244 at 16 |
+| The oldest read reaches the drive first | 4fb36c93 | **70**; 74; **79** at 69 | 104; 108; 125 at 37 | 207; 158; 239 at 16 |
+| Up to 32 reads | badfec59 | | | No refusal in 4 runs, against 1 of 4 |
+
+**The depth.** It was 4, because a deeper queue lets a heavy key's reads overtake a light key's. It is now the smallest backlog of a recently active key, and at least 4. Beside another key's burst, `test/load` has 65 ms against a limit of 150.
+The cost is that a light key which reads a disk every 2 s keeps that disk at the old depth, so the heavy keys are then refused at 3x as before.
+
+**The order of reads was the surprise.** With the same policy, the event model gave ranges 76 ms and the set model 86. The scheduler admits the waiting reads together, and Go runs the goroutine that it woke last
+first. The drive starts with that read, and then serves the nearest, so the oldest was often the last. Starting the newest first in the event model gave 88 ms. The oldest now has a head start of 1 ms, while the drive seeks anyway.
+
+**The window (e23f63a8).** A rebuild had at most 96 MiB in decoding. Time that a batch spends on slow machines left the sources without reads. That constant is deleted, and the adaptive window decides, within the 26 batches of a pass.
+A source allocates buffers for only three of the waiting batches. A single repair now waits behind about 3 s of batches instead of 1 s.
+
+| Event model, MB/s | 10 batches | 20 |
+|---|--:|--:|
+| Fast machines | 69 | 70 |
+| One source answers 2 s late | 64 | 69 |
+| Each batch spends 1 s; 2 s outside the disks | 54; 39 | 66; 59 |
+
+**The rebuilt disk (76222575).** It holds a sixteenth of the keys, and each flush of a batch occupied it for 81 ms. Its reads had a p97 of 124 ms, against 70 on the sources, and set the p99 of GET. Flushes of 6 MiB gave 90 to 106 ms,
+and GET 83 to 87 instead of 90. But each flush pays two seeks, so that disk then limited the rebuild to 58 MB/s. The flushes now have 7.5 MiB, and a backlog is copied to the page cache before the disk is taken. That copy was not measured alone.
+
+**Idle time (1e38c623).** With the log on flash and a throttled rebuild, long turns save seeks that the disk has time for. Healing now yields after any slice while the disk idles for 15%. In the set model without commits
+and cold GETs, ranges take 38 instead of 53 ms at 60 MB/s, and 44 instead of 54 at 100. The unthrottled rate falls from 169 to 165 MB/s. These are single runs.
+
+**The throttle.** A floor above the default did nothing on hard disks. It now multiplies the deadlines and the flushes by the square root of its ratio to the default.
+
+## What was not built
+
+| Idea | Event model at 1x, which has 77 ms at 70 MB/s | Why not |
+|---|---|---|
+| Merging settled parts into large extents | Pieces of 6 MiB: 80 ms at 68; of 12 MiB: 78 at 69; of 3 MiB: 84 at 57 | Concurrent uploads already store 8 parts adjacently, which is 5.8 MiB, and a deletion removes whole groups. Rewriting all data would gain about 1 MB/s |
+| Flushing the rebuilt disk's data without the filesystem's journal | GET 71 instead of 76 ms | It needs a cache flush through an unrelated file, and GET is not the slowest operation |
+| No pre-written zeros | 3 MB/s | Each commit would cost a second seek |
+| Ranges from the rebuilt disk, once it has all popular shards | 10 MB/s | It needs a rebuild in the order of popularity, and that disk's reads are the slowest |
+| Slices of 512 KiB; a second spare source; shorter deadlines | Within 2 ms, or 5 ms for 10 MB/s | They move along the same curve |
+
+## The question for separate machines
+
+Do the larger window and the deeper queue hold with 50 million records a disk, on machines that other tenants slow down? One host cannot hold the indexes, and has neither their delays nor their links.
