@@ -17,3 +17,11 @@ Each of the nine mutations was detected within 7 seeds. The rule that a new vers
 a row's slot had left its set and was returning, and a row keeps its revision in a move. The audit now skips such a row.
 
 **Cost.** A seed takes about 15 s instead of 2, because most of its objects have extents and its faults last 20 s.
+
+**Open.** At 1a47af53, 3 of 201 seeds ended with `recovery`, and none with a loss or a wrong answer. All three have versions and object lock, so CI runs no seeds of packs yet, only the mutations.
+
+| Seed | Symptom | Probable cause, not confirmed |
+|---|---|---|
+| 15000165 | `healing` for 2 minutes, while swaps and removals fail with "disk queue is full" | A batch swaps many versions of one key at once. They fence each other, and overflow the simulation's backlog of 32 keys. Swapping a key's versions in turn should avoid it. |
+| 16000107 | `healing` for 2 minutes during slot moves | The same, or [that of moves with many rows](bugs/moves-of-rows-keep-status-at-healing.md) |
+| 16000187 | A retirement ended 97 s after its last move | An extent of a pack waited for the garbage scan, which repeats every 2 minutes |
