@@ -1,6 +1,7 @@
 package object_test
 
 import (
+	"errors"
 	"strconv"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
 	"skerry/internal/object"
 	"skerry/internal/object/s3error"
 	"skerry/internal/testutil/testobject"
@@ -103,5 +105,22 @@ func TestNoLockIsStoredWhileASetIsSuspended(t *testing.T) {
 		require.NoError(f, err)
 		require.False(f, lock.IsEnabled, "the lock was stored before every set had enabled versioning")
 		require.NoError(f, buckets.SetObjectLock(f.Ctx, testobject.Bucket, enabledLock))
+	})
+}
+
+func TestLateChangeOfObjectLockIsRefusedOnlyIfItHasNoEffect(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		require.NoError(f, f.Writer.Buckets.SetVersioning(f.Ctx, testobject.Bucket, protocol.VersioningEnabled))
+		for round := range testobject.RaceRoundCount {
+			time.Sleep(record.ReorderingLimit)
+			delayed, lock := delayRequest(f), protocol.ObjectLock{IsEnabled: true, DefaultMode: protocol.Governance, DefaultDays: 1 + round}
+			// The change of tags makes the other request repeat itself, which is then too late.
+			results := f.RunRace(testobject.RaceDelay/3,
+				func() error { return f.Writer.Buckets.SetObjectLock(delayed.Ctx, testobject.Bucket, lock) },
+				func() error { return f.Reader.Buckets.SetBucketTags(f.Ctx, testobject.Bucket, nil) })
+			stored, err := f.Reader.Buckets.GetObjectLock(f.Ctx, testobject.Bucket)
+			require.NoError(f, err)
+			require.Equal(f, errors.Is(results[0], record.ErrTooLate), stored != lock, "error=%v", results[0])
+		}
 	})
 }

@@ -7,7 +7,6 @@ import (
 
 	"skerry/internal/kv/protocol"
 	"skerry/internal/object/codec"
-	"skerry/internal/object/internal/recordio"
 	"skerry/internal/object/s3error"
 )
 
@@ -21,25 +20,17 @@ func (c *Catalog) SetObjectLock(ctx context.Context, name string, lock protocol.
 }
 
 func (c *Catalog) changeObjectLock(ctx context.Context, name string, change func(protocol.ObjectLock) protocol.ObjectLock) error {
-	if err := c.RequireVersionSupport(); err != nil {
-		return err
-	}
-	return recordio.RetryOnConflict(ctx, func() error {
-		bucket, err := c.readActiveBucket(ctx, name)
-		if err == nil {
-			err = c.checkReplacement(ctx, name, &bucket)
-		}
-		if err == nil && bucket.IsVersioningPending && !bucket.Lock.IsEnabled {
-			// A set that is still suspended could replace a null version after another request has protected it.
-			err = c.settleVersioning(ctx, name, &bucket)
-		}
-		if err != nil {
-			return err
+	return c.runVersioningChange(ctx, name, func(bucket *codec.BucketRecord) error {
+		// A set that is still suspended could replace a null version after another request has protected it.
+		if bucket.IsVersioningPending && !bucket.Lock.IsEnabled {
+			if err := c.settleVersioning(ctx, name, bucket); err != nil {
+				return err
+			}
 		}
 		if bucket.Versioning != protocol.VersioningEnabled {
 			return fmt.Errorf("%w: object lock needs enabled versioning", s3error.ErrInvalidBucketState)
 		}
-		return c.changeVersioning(ctx, name, &bucket, protocol.VersioningEnabled, change(bucket.Lock))
+		return c.changeVersioning(ctx, name, bucket, protocol.VersioningEnabled, change(bucket.Lock))
 	})
 }
 

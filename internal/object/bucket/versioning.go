@@ -22,25 +22,43 @@ func (c *Catalog) SetVersioning(ctx context.Context, name string, mode protocol.
 	if !(protocol.Versioning{Mode: mode}).KeepsVersions() {
 		return fmt.Errorf("%w: versioning mode=%d, expected enabled or suspended", s3error.ErrInvalidArgument, mode)
 	}
+	return c.runVersioningChange(ctx, name, func(bucket *codec.BucketRecord) error {
+		if bucket.Lock.IsEnabled && mode != protocol.VersioningEnabled {
+			return fmt.Errorf("%w: object lock forbids the suspension of versioning", s3error.ErrInvalidBucketState)
+		}
+		if !bucket.GetVersioning().KeepsVersions() {
+			if err := c.changeVersioning(ctx, name, bucket, protocol.VersioningPreparing, bucket.Lock); err != nil {
+				return err
+			}
+		}
+		return c.changeVersioning(ctx, name, bucket, mode, bucket.Lock)
+	})
+}
+
+// errUnsettled follows the commit of a new state in the main record.
+var errUnsettled = errors.New("the new state is stored, but some sets may lack it")
+
+// runVersioningChange repeats change after a conflict. Once an attempt has stored its state, no error is a refusal, because writes may already obey that.
+func (c *Catalog) runVersioningChange(ctx context.Context, name string, change func(*codec.BucketRecord) error) error {
 	if err := c.RequireVersionSupport(); err != nil {
 		return err
 	}
-	return recordio.RetryOnConflict(ctx, func() error {
+	isStored := false
+	err := recordio.RetryOnConflict(ctx, func() error {
 		bucket, err := c.readActiveBucket(ctx, name)
 		if err == nil {
 			err = c.checkReplacement(ctx, name, &bucket)
 		}
-		if err == nil && bucket.Lock.IsEnabled && mode != protocol.VersioningEnabled {
-			err = fmt.Errorf("%w: object lock forbids the suspension of versioning", s3error.ErrInvalidBucketState)
+		if err == nil {
+			err = change(&bucket)
 		}
-		if err == nil && !bucket.GetVersioning().KeepsVersions() {
-			err = c.changeVersioning(ctx, name, &bucket, protocol.VersioningPreparing, bucket.Lock)
-		}
-		if err != nil {
-			return err
-		}
-		return c.changeVersioning(ctx, name, &bucket, mode, bucket.Lock)
+		isStored = isStored || errors.Is(err, errUnsettled)
+		return err
 	})
+	if err != nil && isStored {
+		return fmt.Errorf("%w: the change of bucket %q may have applied: %v", record.ErrUnavailable, name, err)
+	}
+	return err
 }
 
 // RequireVersionSupport returns format.ErrNotFinalized while a server may not know versions.
@@ -48,13 +66,17 @@ func (c *Catalog) RequireVersionSupport() error { return c.gate.Require(format.V
 
 // changeVersioning returns once every scope has mode and lock. It writes the main record even if that has both, which makes a delayed change too late.
 func (c *Catalog) changeVersioning(ctx context.Context, name string, bucket *codec.BucketRecord, mode protocol.VersioningMode, lock protocol.ObjectLock) error {
-	if bucket.Versioning != mode || bucket.Lock != lock {
-		bucket.Versioning, bucket.Lock, bucket.IsVersioningPending = mode, lock, true
-		if err := c.changeBucketState(ctx, name, bucket, codec.BucketActive); err != nil {
-			return err
-		}
+	if bucket.Versioning == mode && bucket.Lock == lock {
+		return c.settleVersioning(ctx, name, bucket)
 	}
-	return c.settleVersioning(ctx, name, bucket)
+	bucket.Versioning, bucket.Lock, bucket.IsVersioningPending = mode, lock, true
+	if err := c.changeBucketState(ctx, name, bucket, codec.BucketActive); err != nil {
+		return err
+	}
+	if err := c.settleVersioning(ctx, name, bucket); err != nil {
+		return fmt.Errorf("%w: %w", errUnsettled, err)
+	}
+	return nil
 }
 
 // settleVersioning copies a pending mode to the scopes.

@@ -42,6 +42,10 @@ var directedLockMutations = []mutation{
 		original: "bucket.Versioning != protocol.VersioningEnabled", replacement: "false", test: "object:TestObjectLockAndSuspensionExcludeEachOther",
 	},
 	{
+		name: "no-refusal-of-stored-states", directory: "object/bucket", function: "runVersioningChange",
+		original: "err != nil && isStored", replacement: "false", test: "object:TestLateChangeOfObjectLockIsRefusedOnlyIfItHasNoEffect",
+	},
+	{
 		name: "expiry-skips-locked-versions", directory: "object", function: "selectExpiredVersions",
 		original: "protection.IsEnforced(now, false)", replacement: "false", test: "object:TestRulesSendNoWriteForALockedVersion",
 	},
