@@ -25,6 +25,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A model of object versions](model-of-versions.md)
 - [Object versions in the record protocol](versions.md)
 - [Checking histories of versions](checker-of-versions.md)
+- [Object lock above the records, and its checker](object-lock-for-users.md)
 
 ## Disk storage
 
@@ -400,4 +401,6 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A PUT got 507 after the status had shown free space](bugs/full-report-outlasted-status.md)
 - [A client with a wrong clock was refused three times in the simulation](bugs/slow-refusal-of-skewed-client.md)
 - [The simulation damaged the identity file through a hard link](bugs/bit-rot-through-identity-link.md)
+- [A refused change of object lock had applied](bugs/refused-lock-change-applied.md)
+- [A sweep left the entries of a recent head](bugs/sweep-left-recent-entries.md)
 - [Moves of many versions kept the status at healing in the simulation](bugs/moves-of-rows-keep-status-at-healing.md)

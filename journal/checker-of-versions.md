@@ -51,6 +51,14 @@ A completion can be called after the deletion of a bucket has made its outcome f
 25 mutations are in `cmd/mutate/versions.go`, and the seeds detect 24. Some rules were harder:
 
 - Without the view of the rows in flight, the 27th seed failed at first. After unrelated changes, 370 seeds showed no wrong history, so a directed test now detects it.
-- A head that becomes a tombstone before its last rows are stored seemed to be detected, but the violation was probably the double count above. After that fix, 33 seeds passed. The rule has no mutation.
-- Nor has the rule that an import restores the entries of its base: 32 seeds with moves passed without it.
-- The repetition of a read of the `null` version, the new lock after a change of the versioning state, and the collector's visit of the `null` version were not tried.
+- Five rules had no mutation at first, and now have directed tests in `versionrules.go`:
+
+| Rule | Seeds that passed without it |
+|---|--:|
+| A head becomes a tombstone only with its last rows. An earlier detection was probably the double count above. | 33 |
+| An import restores the entries of its base | 32, with moves |
+| A read of the `null` version is repeated if that was replaced | About 175 |
+| A new versioning state needs a new lock | About 175, with `outdatedMode` |
+| The collector visits the `null` version | About 175 |
+
+The tests of the first and the fourth assert the rule itself. We built no schedule in which a client sees its absence.

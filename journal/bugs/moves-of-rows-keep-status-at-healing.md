@@ -16,4 +16,7 @@ A row is stored marked, so the sweep's comparison copied rows that were still in
 Disks still repair up to 24 rows a second without any fault. My guess is that they really miss them: a burst of imports overflows a backlog of 32 keys, the disk answers that it is busy,
 and the import succeeds on the other `W`. `healing` would then be the right answer. I have not confirmed that. If so, the mover should wait for busy disks.
 
+Seed 6000097 at `ec7a581d` failed the same way without any move, as one of 180 seeds with object lock. It had the same limit of 2 missed writes, and about 150 requests a second throughout the 2 minutes.
+So a steady load may suffice: more than 2 writes between two polls are marked without their last disk, and that peer then counts as lagging. The product's limit is 32,768. I have not confirmed this guess either.
+
 Any change of the code gives a seed another schedule, so CI runs no seeds with both versions and slot moves until this is fixed. It does run those of machine moves, and the mutations of both.

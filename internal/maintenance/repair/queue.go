@@ -181,14 +181,16 @@ func IsUnsettled(revisions []revisioned.Record) bool {
 	return newest.Flags&revisioned.Marked == 0 || len(value.Head.GetEntries()) > 0
 }
 
-// IsAbandoned reports whether revisions are unsettled, and their writer has stopped.
+// IsAbandoned reports whether revisions are unsettled, and their writer may have stopped. That holds for a marked head
+// of any age: if its holder has failed, the usage would otherwise omit its entries until the next sweep.
 // A wrong clock only causes or postpones a recovery, which is safe at any time.
 func IsAbandoned(revisions []revisioned.Record) bool {
 	if !IsUnsettled(revisions) {
 		return false
 	}
-	value, err := record.ParseValue(revisions[len(revisions)-1])
-	return err != nil || time.Since(value.ModTime).Abs() > maxWriteDuration
+	newest := revisions[len(revisions)-1]
+	value, err := record.ParseValue(newest)
+	return err != nil || newest.Flags&revisioned.Marked != 0 || time.Since(value.ModTime).Abs() > maxWriteDuration
 }
 
 // RecoverRecords commits or supersedes the unmarked revisions of records, under their locks. A read
