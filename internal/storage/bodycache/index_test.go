@@ -21,6 +21,7 @@ func BenchmarkLoadIndex(b *testing.B) {
 			x.segments = append(x.segments, &segment{})
 			x.insert(entries)
 		}
+		b.StopTimer()
 		random.Seed(1, 2)
 		lostCount := 0
 		for range segmentCount * entriesPerSegment {
@@ -30,6 +31,7 @@ func BenchmarkLoadIndex(b *testing.B) {
 		}
 		b.ReportMetric(100*float64(lostCount)/(segmentCount*entriesPerSegment), "%lost")
 		x.release()
+		b.StartTimer()
 	}
 }
 
