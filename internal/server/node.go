@@ -343,6 +343,9 @@ func (n *Node) createDiskManager(options NodeOptions) {
 		Logger:        options.Logger,
 		RaiseVersions: n.Upgrade.RaiseVersions,
 		Attach: func(store *disk.Store) {
+			if store.IsRotating() {
+				n.Transport.Health().ReportHardDisk()
+			}
 			n.Upgrade.Attach(store)
 			n.Replicas.Attach(store)
 			n.Healer.Attach(store)

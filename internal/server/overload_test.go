@@ -44,7 +44,7 @@ func TestHealthChecksMarkAnOverloadedServer(t *testing.T) {
 }
 
 func TestKeysOfAnOverloadedServerCostOneSeekUnlessShardsAreFaster(t *testing.T) {
-	for delay, readsBody := range map[time.Duration]bool{8 * time.Millisecond: true, 30 * time.Millisecond: false} {
+	for delay, readsBody := range map[time.Duration]bool{16 * time.Millisecond: true, 30 * time.Millisecond: false} {
 		virtualtime.Test(t, func(t *testing.T) {
 			const bucket = "bucket"
 			c := testnode.Start(t, testnode.Options{Configure: testnode.UseHardDiskMedia})

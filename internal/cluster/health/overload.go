@@ -14,6 +14,9 @@ const (
 	overloadPercent = 150
 	// overloadMargin covers the flush delay, which any busy server adds.
 	overloadMargin = 3 * time.Millisecond
+	// hardDiskMargin is added on a server with hard disks. Another holder lacks its cache, which costs
+	// a GET one more seek. Without it, noisy machines shed so often that the disks saturated.
+	hardDiskMargin = 12 * time.Millisecond
 	// tailFactor converts the mean excess of a round trip into the delay of the slowest tenth.
 	tailFactor = 3
 	// A tick with an excessive round trip adds excessWeight to the score, and any other subtracts 1.
@@ -31,6 +34,7 @@ type overloadDetector struct {
 	score int // belongs to the health monitor
 
 	delay           atomic.Int64 // at the latest tick that extended sheddingEnd
+	hasHardDisks    atomic.Bool
 	medianRoundTrip atomic.Int64
 	sheddingEnd     atomic.Int64 // by Detector.stalls
 }
@@ -71,6 +75,9 @@ func (d *overloadDetector) getDelay(now time.Duration) time.Duration {
 func (d *overloadDetector) advanceTick(now, medianRoundTrip time.Duration, load loadSummary) (startsShedding bool) {
 	d.medianRoundTrip.Store(int64(medianRoundTrip))
 	limit := load.typicalRoundTrip*time.Duration(overloadPercent)/100 + overloadMargin
+	if d.hasHardDisks.Load() {
+		limit += hardDiskMargin
+	}
 	// A process that is stopped at intervals sends its own pings while it runs, so only its peers measure the delay.
 	roundTrip := max(medianRoundTrip, load.inboundRoundTrip)
 	if roundTrip > limit {
@@ -88,6 +95,9 @@ func (d *overloadDetector) advanceTick(now, medianRoundTrip time.Duration, load 
 	d.sheddingEnd.Store(int64(now + sheddingDuration))
 	return !wasShedding
 }
+
+// ReportHardDisk states that this server has a hard disk, which makes it expensive to move its keys.
+func (d *Detector) ReportHardDisk() { d.overload.hasHardDisks.Store(true) }
 
 // IsOverloaded reports whether server has given up its keys for lack of CPU time. It may be this server.
 func (d *Detector) IsOverloaded(server int) bool {

@@ -41,6 +41,19 @@ func TestOverloadDetector(t *testing.T) {
 	}
 }
 
+func TestServerWithHardDisksKeepsItsKeysUnlessTheDelayExceedsTheSeeks(t *testing.T) {
+	load := loadSummary{typicalRoundTrip: 2 * time.Millisecond, peerCount: 15}
+	for roundTrip, expected := range map[time.Duration]bool{16 * time.Millisecond: false, 31 * time.Millisecond: true} {
+		var detector overloadDetector
+		detector.hasHardDisks.Store(true)
+		var now time.Duration
+		for ; now < 2*time.Second; now += tickInterval {
+			detector.advanceTick(now, roundTrip, load)
+		}
+		require.Equal(t, expected, detector.isShedding(now), "roundTrip=%v", roundTrip)
+	}
+}
+
 func TestMuchSlowerServerShedsBesideAQuarterOfItsGroup(t *testing.T) {
 	const peerDelay = tailFactor * 6 * time.Millisecond
 	load := loadSummary{

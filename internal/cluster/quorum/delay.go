@@ -8,7 +8,7 @@ import (
 )
 
 // Every choice among the disks of a set follows one estimate: how much longer than a healthy, idle disk each
-// one takes for a class of reads. It is the delay of the disk's server plus that of the disk. See journal/expected-delay.md.
+// one takes for a class of reads. It is the larger of the delays of the disk and of its server. See journal/expected-delay.md.
 
 // ReadClass is a kind of read for which each disk has its own expected delay.
 type ReadClass uint8
@@ -71,9 +71,14 @@ func (d *diskDelays) findBelow(disks diskset.Mask, limit time.Duration) diskset.
 
 func (s *Set) estimateDelays(class ReadClass) (delays diskDelays) {
 	peers := s.Transport.Health()
+	// On busy disks, the seeks of decoding delay all requests by more than a slow server delays its own.
+	countsServerDelay := class == IndexRead || class == HealRead || !s.IsOverloaded()
 	for position, server := range s.Servers {
 		disk := &s.Health[position]
-		delays[position] = peers.GetExpectedDelay(server) + max(disk.reportedDelays.get()[class], disk.observedDelays[class].get())
+		delays[position] = max(disk.reportedDelays.get()[class], disk.observedDelays[class].get())
+		if countsServerDelay {
+			delays[position] = max(delays[position], peers.GetExpectedDelay(server))
+		}
 		if position != s.Position && !peers.IsResponsive(server) {
 			delays[position] = unresponsiveDelay
 		}
