@@ -52,6 +52,37 @@ and cold GETs, ranges take 38 instead of 53 ms at 60 MB/s, and 44 instead of 54 
 
 **The throttle.** A floor above the default did nothing on hard disks. It now multiplies the deadlines and the flushes by the square root of its ratio to the default.
 
+## Result on one idle host
+
+Old and new alternated at 1x, with a warm-up of 11 s and one window of 30 s in each run. The new build also has the other changes up to badfec59, and the throttle. No answer was wrong.
+
+| Each run | 82b95de5 | After | Target | |
+|---|--:|--:|--:|---|
+| **1x: worst p99, ms at MB/s** | 92 at 70; 101 at 73; 106 at 73 | **99 at 71; 99 at 67; 102 at 69** | 80 at 60 | **Missed; no gain** |
+| Its ranges | 92; 101; 101 | 99; 99; 102 | | |
+| Its GETs | 87; 90; 90 | 82; 84; 81 | | |
+| Its slowest kind of write | 89; 93; 106 | 84; 86; 93 | | |
+| 1x with `heal throttle --min 0.2` | | 99 at 83 | 100 at 90 | **Missed** |
+| 2x | 242 at 21 | **145 at 33** | 150 at 30 | Met in one run |
+| 3x | 5,581 of 100,000 requests failed | 299 at 9, and 1 failed | No failure | **Missed by one** |
+
+The last two rows have one run each, before badfec59, with a depth of 16. In the old run at 3x, a third of the emulator's timers were late; an earlier one had 1.6% of failures.
+
+| Where the time goes, % | Small reads | Commits | Healing | Zeros | Idle |
+|---|--:|--:|--:|--:|--:|
+| Source at 1x: before; after | 32; 33 | 24; 25 | 38; 36 | 1; 1 | 5; 4 |
+| The rebuilt disk at 1x: before; after | 17; 19 | 28; 31 | 45; 43 | 1; 1 | 7; 5 |
+| Source at 2x: before; after | 59; 57 | 20; 17 | 17; 20 | 3; 4 | |
+| Source at 3x, after | 70 | 14 | 11 | 4 | |
+| Slowest 1% of the ranges at 1x, after: ms of 120 | 59 | 29 | 28 | 1 | 3 |
+| Of the writes: ms of 100 | 35 | 37 | 24 | 1 | 2 |
+
+The rows at 2x and 3x are the scheduler's times, and the others the emulator's. All sources are alike: 25 to 29 small reads a second, with a p97 of 65 to 74 ms. **The disks are busy.** The limit at 1x is 65 ms at 60 MB/s.
+
+**What stands in the way of 80 ms.** The set model promised 10 ms for the ranges, and the emulator gave none. A single read of a source has a p99 of 78 to 82 ms instead of 79 to 87, but ranges take 20 ms more.
+Their p99 rests on 23 requests. About as many read the object's layout first, because a window begins with the pause that moves 16 of the 256 files to other holders, and 9 more are still uncached. That count is calculated.
+Writes and GETs are at 81 to 86 ms, and each further 5 ms costs about 10 MB/s. A rebuild of 90 MB/s needs 35% of a source for its transfers alone.
+
 ## What was not built
 
 | Idea | Event model at 1x, which has 77 ms at 70 MB/s | Why not |
