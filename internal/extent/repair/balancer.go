@@ -35,9 +35,8 @@ type balancer struct {
 	mutex       sync.Mutex
 	lastDecoder int
 	// These are indexed by position.
-	decodingCounts [diskset.MaxDiskCount]int
-	latencies      [diskset.MaxDiskCount]time.Duration // of the latest read
-	loads          [diskset.MaxDiskCount]float64       // expected latencies of the recent reads
+	latencies [diskset.MaxDiskCount]time.Duration // of the latest read
+	loads     [diskset.MaxDiskCount]float64       // expected latencies of the recent reads
 }
 
 func (r *Reconstructor) getBalancer(set *quorum.Set) *balancer {
@@ -102,28 +101,17 @@ func (b *balancer) recordReport(report message.SourceReport) {
 	}
 }
 
-// acquireDecoder returns the next in turn of the sources that are decoding the fewest batches, so that a
-// slow server gets fewer. The caller must pass it to releaseDecoder.
-func (b *balancer) acquireDecoder() (decoder int, found bool) {
+// selectDecoder returns the next of the sources in turn. Preferring those with the fewest batches was slower,
+// also beside a slow decoder; see journal/expected-delay.md.
+func (b *balancer) selectDecoder() (decoder int, found bool) {
 	candidates := b.findSources() & findResponsivePeers(b.set)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for step := range b.set.DiskCount {
-		position := (b.lastDecoder + 1 + step) % b.set.DiskCount
-		if candidates.Has(position) && (!found || b.decodingCounts[position] < b.decodingCounts[decoder]) {
-			decoder = position
-			found = true
+		if position := (b.lastDecoder + 1 + step) % b.set.DiskCount; candidates.Has(position) {
+			b.lastDecoder = position
+			return position, true
 		}
 	}
-	if found {
-		b.lastDecoder = decoder
-		b.decodingCounts[decoder]++
-	}
-	return decoder, found
-}
-
-func (b *balancer) releaseDecoder(decoder int) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.decodingCounts[decoder]--
+	return 0, false
 }
