@@ -242,8 +242,9 @@ func (w *ClientWrite) includeChangeTime(ctx context.Context, current record.Valu
 
 func (w *ClientWrite) checkModTime(modTime time.Time) error {
 	// modTime is by another server's time of the set.
-	now := w.client.sets.Get(w.Key.Set).EarliestNow()
-	sendTime := now.Add(-w.request.EstimateAge(w.getSetTime()))
+	age := w.request.EstimateAge(w.getSetTime())
+	now := w.findEarliestNow(age)
+	sendTime := now.Add(-age)
 	// No request is sent after its arrival. A SentAfter that is well beyond that is by other clocks, and proves nothing.
 	if arrivalTime := now.Add(-w.request.GetHeaderAge()); w.SentAfter.After(sendTime) && protocol.MayReplaceLate(arrivalTime, w.SentAfter) {
 		sendTime = slices.MinFunc([]time.Time{w.SentAfter, arrivalTime}, time.Time.Compare)
@@ -252,6 +253,26 @@ func (w *ClientWrite) checkModTime(modTime time.Time) error {
 		return record.ErrTooLate
 	}
 	return nil
+}
+
+// findEarliestNow returns the lowest time of any set that may have written the key within age. Sets on other servers have other clocks.
+func (w *ClientWrite) findEarliestNow(age time.Duration) time.Time {
+	sets := w.client.sets
+	layout := sets.Layout.Current()
+	key := w.Key.Relocate(layout)
+	earliest := sets.Get(key.Set).EarliestNow()
+	_, move := key.FindRole(layout)
+	mayHaveMoved := key != w.Key || move != nil || layout.Sets[key.Set].ImportedAt != 0 && sets.Layout.GetAge() <= age
+	if !mayHaveMoved {
+		return earliest
+	}
+	for _, set := range sets.ListAll() {
+		// The servers of an unrelated set may be down or retired.
+		if now := set.EarliestNow(); !now.IsZero() && now.Before(earliest) {
+			earliest = now
+		}
+	}
+	return earliest
 }
 
 // isCoveredBy reports whether the start time of overwrite also protects w from late writes, so that w may count

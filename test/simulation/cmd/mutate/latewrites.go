@@ -130,6 +130,10 @@ var lateWriteMutations = []mutation{
 		original: ".EstimateWallTime", replacement: ".WallTime", test: "kv:TestOldClockSamplesDoNotDelayTheTimeOfASet",
 	},
 	{
+		name: "clocks-of-other-sets", directory: "kv/client", function: "findEarliestNow",
+		replacement: "return w.client.sets.Get(w.Key.Set).EarliestNow()", test: "kv:TestLateWriteIsRefusedIfItsKeyHasMovedToSlowerClocks",
+	},
+	{
 		name: "earliest-set-time", directory: "cluster/quorum", function: "EarliestNow",
 		replacement: "return s.Now()", test: "kv:TestLateWriteIsRefusedIfItsHolderSeesAnEarlierMedian",
 	},
