@@ -26,6 +26,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Object versions in the record protocol](versions.md)
 - [Checking histories of versions](checker-of-versions.md)
 - [Object lock above the records, and its checker](object-lock-for-users.md)
+- [The feed of events](event-feed.md)
 
 ## Disk storage
 
