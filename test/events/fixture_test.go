@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"skerry/internal/maintenance/health"
 	"skerry/internal/object/event"
 	"skerry/internal/server"
+	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
@@ -26,7 +28,8 @@ type fixture struct {
 	t        *testing.T
 	receiver *receiver
 	// webhooks is the network between the servers and the webhooks.
-	webhooks *memnet.Network
+	webhooks     *memnet.Network
+	areDisksFull atomic.Bool
 
 	mutex    sync.Mutex
 	gateways []http.Handler
@@ -35,7 +38,9 @@ type fixture struct {
 func runWithFixture(t *testing.T, options testnode.Options, test func(*fixture)) {
 	virtualtime.Test(t, func(t *testing.T) {
 		f := &fixture{t: t, webhooks: memnet.New(options.Seed)}
-		options.Configure = func(node *server.NodeOptions) { node.DialWebhook = f.webhooks.Dialer("cluster") }
+		options.Configure = func(node *server.NodeOptions) {
+			node.DialWebhook, node.Store.FS = f.webhooks.Dialer("cluster"), faultfs.NewFillable(node.Store.FS, &f.areDisksFull)
+		}
 		f.Cluster = testnode.Start(t, options)
 		f.Network.SetDefaultLink(memnet.Link{Delay: 200 * time.Microsecond})
 		f.client = &client{signer: sigv4.NewSigner(testnode.AccessKey, testnode.SecretKey, sigv4.DefaultRegion), selectGateway: f.selectGateway}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -264,6 +265,21 @@ func TestRemovedTargetLosesOnlyItsOwnBacklog(t *testing.T) {
 		f.waitForDelivery()
 		assert.Equal(f.t, []string{deleteEvent + " 7"}, f.takeEvents())
 		assert.Zero(f.t, f.countSegments())
+	})
+}
+
+// No segment can be written, so the events fill more than one lane.
+func TestFullDisksAcceptDeletionsWhileTheWebhookIsDown(t *testing.T) {
+	runWithFixture(t, smallCluster, func(f *fixture) {
+		f.receiver.status.Store(http.StatusServiceUnavailable)
+		f.areDisksFull.Store(true)
+		time.Sleep(5 * time.Second)
+		require.Equal(f.t, http.StatusInsufficientStorage, f.sendRequest(request{method: http.MethodPut, target: "/plain/refused", body: []byte("data")}).status)
+		eventCount := f.deleteLongKeys(2)
+		assert.Zero(f.t, f.countSegments())
+		f.receiver.status.Store(0)
+		f.waitForDelivery()
+		assert.Equal(f.t, eventCount, len(slices.Compact(f.takeEvents())))
 	})
 }
 
