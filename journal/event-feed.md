@@ -74,4 +74,6 @@ millisecond between a commit and its event. `TestUnansweredWriteHasAnEvent` dire
 
 - All open intents beyond 256 KiB first went to the queue of old ones. One DeleteObjects with long keys then sent 84% of its events twice. Only durable intents do that now.
 - The sequencer of a resolved write first required equal metadata. A change of tags in between would have ordered the key's current object before an older deletion.
+- An unreported outcome of a removal first counted as unknown. The reply for an unversioned object never has one, so `DELETE ?versionId=null` lost its event if a PUT followed.
+  The checker's workload has no removals by ID and missed it; only directed tests cover them.
 - Lanes were first looked for by a read, which left a lock in clusters without events. It is a scan now, and only if the local disk cannot tell.

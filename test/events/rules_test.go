@@ -167,6 +167,25 @@ func TestRemovalsNameTheNullVersionAndOmitLockedOnes(t *testing.T) {
 	})
 }
 
+// The reply to the removal of an unversioned object has no outcomes.
+func TestRemovalOfAnUnversionedObjectByItsIDHasItsEventAtOnce(t *testing.T) {
+	runWithFixture(t, smallCluster, func(f *fixture) {
+		for _, removal := range []request{
+			{method: http.MethodDelete, target: "/plain/key?versionId=null"},
+			{method: http.MethodPost, target: "/plain?delete", body: []byte("<Delete><Object><Key>key</Key><VersionId>null</VersionId></Object></Delete>")},
+		} {
+			f.requireSuccess(f.t, http.MethodPut, "/plain/key", "first")
+			answer := f.requireSuccess(f.t, removal.method, removal.target, string(removal.body))
+			f.requireSuccess(f.t, http.MethodPut, "/plain/key", "second")
+			time.Sleep(time.Second)
+			deliveries := f.receiver.listDeliveries()
+			slices.SortFunc(deliveries, func(a, b delivery) int { return strings.Compare(a.S3.Object.Sequencer, b.S3.Object.Sequencer) })
+			require.Equal(f.t, []string{putEvent + " key", putEvent + " key", deleteEvent + " key"}, f.takeEvents())
+			assert.Equal(f.t, answer.header.Get("X-Amz-Request-Id"), deliveries[1].Response.RequestID)
+		}
+	})
+}
+
 func TestRepeatedCompletionRepeatsItsEvent(t *testing.T) {
 	runWithFixture(t, smallCluster, func(f *fixture) {
 		var upload struct {

@@ -46,7 +46,7 @@ func GetLowestOrder(id record.VersionID) Order {
 func findOrder(request *forward.Request, reply *forward.Reply, wasResolved bool) Order {
 	write, current, added := request.Write, &reply.Value, reply.Result.Version.ID
 	// Meta is no evidence, because a change of tags or a move may have followed.
-	isCurrent := len(write.Removals) == 0 && added == current.Version.ID && write.ETag == current.ETag
+	isCurrent := added == current.Version.ID && write.ETag == current.ETag
 	switch {
 	case isCurrent:
 		return GetCurrentOrder(current)

@@ -36,3 +36,9 @@ func TestOrderIsHighestForTheWriteThatTheKeyHas(t *testing.T) {
 		assert.Equal(t, test.expected, findOrder(&request, &reply, test.wasResolved), name)
 	}
 }
+
+func TestResolvedRemovalOfTheLastVersionHasTheHighestOrder(t *testing.T) {
+	request := forward.Request{Write: &record.Write{Removals: []record.Removal{{ID: record.NullVersionID}}}}
+	reply := forward.Reply{Value: record.Value{Revision: revisioned.Revision{Token: 90, Sequence: 1}}}
+	assert.Equal(t, GetCurrentOrder(&reply.Value), findOrder(&request, &reply, true))
+}

@@ -92,8 +92,8 @@ func (w Writer) Write(ctx context.Context, key record.Key, write record.Write) (
 			c.Time, c.VersionID = modTime, write.Result.Version.FormatID()
 		case write.Result.Outcomes[index] == record.RemovalRefused, isExpiry && write.Result.Outcomes[index] == record.NotRemoved:
 			c.outcome = protocol.NotApplied
-		case write.Result.Outcomes[index] == record.RemovalUnreported:
-			c.outcome = protocol.Unknown
+		case isExpiry && len(changes) > 1 && write.Result.Outcomes[index] == record.RemovalUnreported:
+			c.outcome = protocol.Unknown // Only the removals of an expiry have conditions, and at least one has met them.
 		}
 	}
 	if len(publications) > 0 && errors.Is(err, record.ErrOverwritten) {
