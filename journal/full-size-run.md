@@ -201,7 +201,7 @@ Windows of 10 s alternated, without and with one scrape of all other servers at 
 No request failed, and the scrapes took 0.3 to 0.6 s. Other tenants took 19% of the median machine, and 54% of the worst.
 
 **An earlier run of that build, on other machines, collapsed.** With windows of 20 s, the writes of manifests in 2 of the 36 sets had a p99 of 14 s from the first window on, with and without scrapes. 7,569 operations failed with 503 or
-timeouts, and no answer was wrong. Both sets were in one group, and the paused server was in another. We released those machines before we had read the report, so their logs are lost. A starved holder of the hottest keys is our guess.
+timeouts, and no answer was wrong. Both sets were in one group, and the paused server was in another. We released those machines before we had read the report, so their logs are lost. A starved holder of the hottest keys was our guess. [A later run](waits-on-48-machines.md#two-causes-of-the-saturation-with-idle-cores) found causes.
 
 | 16 servers of one disk, 4,000 clients, objects of 64 to 96 bytes, 22 s | Each run | Target |
 |---|--:|--:|

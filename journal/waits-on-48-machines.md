@@ -11,7 +11,7 @@ each of its servers has 15 peers instead of 47, and all of them share the same c
 The second run asks what the changes gain in the fault, beside a starved machine, at three times the load and at saturation.
 
 **Method.** 48 virtual machines with 8 AMD EPYC vCPUs ran 12 disks each, as directories on one virtual device, with 100,000 keys. They share their hosts with other tenants,
-differ in speed by up to a factor of 2, and reach each other through a tunnel on their own cores. A build of 6872dba8 with counters (reverted) timed every frame, call and commit.
+differ in speed by up to a factor of 2, and reach each other through a tunnel on their own cores. A build of 6872dba8 with counters (28ea47e9, reverted by 1b78b050) timed every frame, call and commit.
 It switched between variants every 2 s by the wall clock. Compare rows only within one group.
 
 ## Where the time goes: 6872dba8
@@ -58,7 +58,7 @@ and a forward 107 ms instead of 24. Every such machine is the gateway of 2% of t
 The earlier 141,000/s came from eight generators, 17,600 each. All later runs use 24.
 
 **Hot keys with two holders.** With those, 120,000/s gave the hottest manifests a p99 of 0.7 to 4.6 s, and the closed loop reached 153,000/s with most clients waiting for a few keys.
-That is probably the [collapse](full-size-run.md#48-machines-and-the-ingest-on-fast-disks) whose logs were lost. One holder took 371 ms a request although its rounds took 38. There were four causes:
+That resembles the [collapse](full-size-run.md#48-machines-and-the-ingest-on-fast-disks) whose logs were lost. One holder took 371 ms a request although its rounds took 38. There were four causes:
 
 | Cause | Evidence | Fix |
 |---|---|---|
@@ -118,4 +118,65 @@ A real-time process took 9 ms of every 12 on each core of one machine, at 6872db
 | Behind HAProxy, which sent it 45% of a normal share; at 23 of 24 generators | 91 to 166 | |
 
 The last generator was itself starved. One further mistake was mine: two runs overlapped for some seconds on the same keys, and each reported the other's manifests as stale.
-All of the examples began in the second in which the later run started, and no other run had a wrong answer.
+All of the examples began in the second in which the later run started, and no other run on those machines had a wrong answer.
+
+## Result: 6ebdbb3e against 6872dba8
+
+Alternating runs on other machines of that kind, with 24 generators. Other tenants took 1 to 2 cores of the median machine, and 4 to 5 of the worst five. The new commit also has the
+[avoidance of overloaded servers](starved-server.md), which its generator follows as HAProxy does. No run separates that from the four fixes.
+The *fault* is a paused server and a replaced disk whose rebuild is small. In the first old run that disk stayed offline.
+
+| Each run | 6872dba8 | 6ebdbb3e | Target |
+|---|--:|--:|---|
+| Two empty requests in a row at 40,000/s: p99, ms | | 64; 61; 64 | |
+| **Worst p99 in the fault, 12 s at 40,000/s** | 2,359; 631; 2,785 | **125; 117; 180** | Twice the first row: **met in 2 of 3** |
+| The next 12 s, with a starved machine too | 803; 2,916; 1,311 | **147; 170; 397** | Three times: **met in 2 of 3** |
+| Longest time that a manifest was unwritable, s | 2.3; 2.7; 2.9 | 0.3; 0.4; 0.6 | |
+| **Worst p99 in 12 s at 120,000/s** | 10,879; 8,258; 3,736 | **688; 639; 688** | 150: **missed** |
+| Its failed operations | 8,365; 69; 3 | 0; 0; 0 | |
+| Its longest unwritable time, s | 14.3; 7.0; 13.5 | 2.2; 2.1; 1.5 | |
+| **14,400 closed-loop clients for 8 s, thousands a second** | 121; 117; 90 | **138; 148; 153** | 250: **missed** |
+| Their worst p99, ms | 4,915; 4,850; 13,763 | 1,819; 606; 549 | |
+
+The limit in the first row was 26 ms on the quieter machines of an earlier day, so the ratios say more about these machines' noise than about a low latency.
+Two further runs of the new commit were discarded and repeated at the end. My script had given their generators two start times, so that they ran as two benchmarks on the same keys and reported each other's manifests as stale.
+The 18 runs with one start time had no wrong answer.
+
+| 6ebdbb3e, second run | The fault | 120,000/s |
+|---|--:|--:|
+| Median; p99 in ms: GET | 20; 71 | 53; 324 |
+| PUT of a new key | 37; 98 | 86; 475 |
+| GET and `If-Match` PUT | 44; 117 | 113; 639 |
+| Worst p99 at the median generator; at 90%; at the last | 102; 141; 219 | 639; 737; 762 |
+| Cores of 8 at the median machine; 90%; the last: computing | 2.7; 3.2; 4.6 | 3.7; 4.4; 4.8 |
+| Of that, Skerry | 1.5; 1.7; 2.0 | 2.4; 2.8; 3.0 |
+| Waiting for the disk | 0.6; 0.8; 1.5 | 0.6; 0.8; 1.1 |
+| Taken by other tenants | 1.3; 4.5; 5.2 | 1.4; 4.6; 5.2 |
+| Packets sent a second, median machine | 11,700 | 18,500 |
+
+**What stands in the way.** The servers still wait, and a request costs the same CPU time and packets as before. At 120,000/s they spend under a third of a validation's round trip in their own queues.
+The rest is in the tunnels and the hosts, and every variant that sent sooner made it longer. Only a quarter of a group may give up its keys, so further starved machines remain holders.
+Machines with their own cores were not measured.
+
+## One host
+
+16 servers of 4 disks on tmpfs and 1,000 closed-loop clients shared an idle machine with 32 vCPUs. 6872dba8 served 43,500, 39,900 and 47,300 requests/s beside a profiler, at 533 to 596 µs in the servers and 66 to 77 in the generator.
+Three runs of 813bf051 with throwaway switches alternated with those, and had each variant for 4 s.
+
+| Variant | Requests/s in each run |
+|---|--:|
+| As committed: a small response takes one socket write | 47,100; 44,900; 41,300 |
+| Two writes for a body above 4 KiB, as before | 46,900; 42,300; 46,100 |
+| Half of the write budget between servers | 43,700; 35,600; 40,400 |
+| Commits aligned every 3 ms, also on tmpfs | 47,400; 40,500; 42,700 |
+| Both, with 4 ms | 46,100; 36,300; 46,900 |
+| `GOMAXPROCS=3` instead of 4 | 42,000; 36,300; 46,400 |
+| No spare validator | 43,500; 35,800; 37,000 |
+
+**The target of 75,000 is missed, and no variant gains more than the noise.** The single write stays, because it saves a system call for each such response, and up to four with TLS. I had estimated 3%.
+
+| 6872dba8, % of the servers' CPU time | HTTP and S3 | Reading from peers, with their handlers | Writing to peers | Workers | Log commits | Scheduler | Allocation, within those |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| First run | 33 | 29 | 12 | 10 | 7 | 5 | 6 |
+
+The target needs 40% less time for each request. That is more than the whole gateway, and sharing validations between keys could save only a part of their 6%.
