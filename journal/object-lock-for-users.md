@@ -31,6 +31,9 @@ It does not check that a refusal ends on time, because slow clocks may prolong i
 A default retention lasts at least a day, so only directed tests see one end. The recorder of real processes does not use object lock.
 
 At `ec7a581d`, 178 of 180 seeds passed. The others found [a wrong refusal](bugs/refused-lock-change-applied.md) and [a status that stays at healing](bugs/moves-of-rows-keep-status-at-healing.md).
+At `6ebdbb3e`, all 16 seeds with machine moves passed, 18 of 18 with packs, and 15 of 16 with slot moves. The other one, 7000009, was an error of the checker: it lacked a default
+that ends just after a refused date, which a written history now covers. Its replay took another schedule after 30 s, probably at the memory limit, and then ended at `healing` too.
+
 Six mutations are detected within two seeds. Seven more removed the holder's rules for holds, shortening, modes, compliance, tags and both clocks, and were detected within three. They were not kept, because directed tests cover them.
 One directed test first passed without its rule: the outage that it caused also kept every scope from being written.
 

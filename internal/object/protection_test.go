@@ -112,7 +112,6 @@ func TestLateChangeOfObjectLockIsRefusedOnlyIfItHasNoEffect(t *testing.T) {
 	testobject.Run(t, func(f *testobject.Fixture) {
 		require.NoError(f, f.Writer.Buckets.SetVersioning(f.Ctx, testobject.Bucket, protocol.VersioningEnabled))
 		for round := range testobject.RaceRoundCount {
-			time.Sleep(record.ReorderingLimit)
 			delayed, lock := delayRequest(f), protocol.ObjectLock{IsEnabled: true, DefaultMode: protocol.Governance, DefaultDays: 1 + round}
 			// The change of tags makes the other request repeat itself, which is then too late.
 			results := f.RunRace(testobject.RaceDelay/3,

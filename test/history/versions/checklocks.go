@@ -134,7 +134,7 @@ func (b BucketLock) listDefaultRetentions(call, end time.Duration, selected []*O
 		ends := []time.Duration{earliest, Never}
 		for _, op := range selected {
 			if op.Protection.Mode != "" && op.Protection.Until >= earliest {
-				ends = append(ends, op.Protection.Until)
+				ends = append(ends, op.Protection.Until, op.Protection.Until+1)
 			}
 		}
 		slices.Sort(ends)

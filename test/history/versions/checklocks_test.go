@@ -64,6 +64,7 @@ func TestCheckLocksClassifiesHistories(t *testing.T) {
 		"inherited protection":           {held + "5 6 write 2:a; 7 8 readCurrent 2:a hold; 9 9 list 2:a 1:a", wrong},
 		"write without an answer":        {start + "2 3 write :a hold unknown; 5 6 readCurrent 1:a" + kept, wrong},
 		"default":                        {ruled + "5 6 readVersion 1:a compliance=23; 22 23 remove 1:" + gone, ""},
+		"prolonged default":              {ruled + "5 6 setRetention 1:a compliance=40 locked; 45 46 remove 1:" + gone, ""},
 		"short default":                  {ruled + "5 6 readVersion 1:a compliance=21" + kept, wrong},
 		"ignored default":                {ruled + "5 6 remove 1:" + gone, wrong},
 		"overlapping default":            {start + "2 3 lock compliance=20; 3 4 write 1:a; 5 6 remove 1:" + gone, ""},
