@@ -15,3 +15,6 @@ Status: current.
 **Tests.** `TestProgressOfCatchUpsWithNarrowExtents` and `TestPeerThatAnswersLateDoesNotLowerTheEstimate`.
 
 **Cost.** None measured.
+
+**The last seconds.** That test later failed once in CI, with an ETA of 2.007 times the remaining 2 s. Six further runs had 1.93 to 1.95 there, against a limit of 2. The ETA added a whole
+interval of the peers' polls, whose mean wait is half of that. With the mean, the same samples lie between 0.63 and 1.71 in all tests of the progress. The test is unchanged.
