@@ -63,6 +63,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A disk that fails during an upload or a read](extent-failover.md)
 - [Extent layout: unit size, shard count and throughput](extent-layout.md)
 - [Objects of 128 KiB to 8 MiB](extent-medium-objects.md)
+- [Packs](packs.md)
 - [The seeks of uploads and deletions](extent-write-seeks.md)
 - [Fewer seeks for uploads](upload-seeks.md)
 - [Fewer seeks for downloads](download-seeks.md)
@@ -396,6 +397,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [`can-stop` ignored a cut link between two other servers](bugs/can-stop-cut-link.md)
 - [`disk copy` discarded a disk that opened late](bugs/copy-discarded-late-disk.md)
 - [`disk replace` failed just after an added server's start](bugs/replace-before-layout.md)
+- [`locate` skipped a server that had stuttered](bugs/locate-skipped-stuttering-server.md)
 - [`secret retire` and `upgrade finalize` trusted the answering server](bugs/secret-commands-trusted-one-server.md)
 - [`status` omitted a cut link between two other servers](bugs/status-cut-link.md)
 - [partNumber returned another part](bugs/bug-part-number.md)

@@ -85,10 +85,18 @@ func (s *Store) Create(ctx context.Context, request CreateRequest) (CreateResult
 	return c.CreateResult, ctx.Err()
 }
 
+func (c *creation) listMembers() []codec.PackMember {
+	members := make([]codec.PackMember, len(c.sources))
+	for index, member := range c.sources {
+		members[index] = member.PackMember
+	}
+	return members
+}
+
 // filterSources keeps the sources for which task returns true and no error.
 func (c *creation) filterSources(ctx context.Context, batchSize int, task func(context.Context, *source) (bool, error)) {
 	kept := make([]*source, len(c.sources))
-	taskErrors := runInBatches(ctx, len(c.sources), batchSize, c.Throttle, func(ctx context.Context, index int) error {
+	taskErrors := runInBatches(ctx, c.listMembers(), batchSize, c.Throttle, func(ctx context.Context, index int) error {
 		isKept, err := task(ctx, c.sources[index])
 		if err != nil {
 			return fmt.Errorf("pack record %q: %w", c.sources[index].ObjectName, err)
@@ -177,10 +185,7 @@ func (c *creation) verifyExtent(ctx context.Context, e extent.Extent, data []byt
 
 // commitRecord makes healing and garbage collection keep e. After an error the record may exist, with only dead members.
 func (c *creation) commitRecord(ctx context.Context, e extent.Extent) error {
-	stored := codec.PackRecord{Extent: e}
-	for _, member := range c.sources {
-		stored.Manifest = append(stored.Manifest, member.PackMember)
-	}
+	stored := codec.PackRecord{Extent: e, Manifest: c.listMembers()}
 	write := stored.Encode()
 	write.Condition.IfNoneMatch = "*"
 	write.Confirm = func(ctx context.Context) error { return c.options.Extents.Confirm(ctx, e.Set, []extent.Extent{e}) }

@@ -12,6 +12,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -57,17 +59,32 @@ func (s *Store) CheckFormatVersion() error { return s.options.Gate.Require(forma
 // Throttle runs one batch of work, and then pauses in proportion to its cost.
 type Throttle func(work func())
 
-// runInBatches calls task for each index below count, batchSize at a time, and returns the error of each call.
-func runInBatches(ctx context.Context, count, batchSize int, throttle Throttle, task func(ctx context.Context, index int) error) []error {
-	taskErrors := make([]error, count)
-	for start := 0; start < count; start += batchSize {
-		batch := taskErrors[start:min(count, start+batchSize)]
+// runInBatches calls task for the index of each of members, batchSize at a time, and returns the error of each call.
+// The versions of one key take turns, because one commit with all their rows could exceed the backlog of a disk.
+func runInBatches(ctx context.Context, members []codec.PackMember, batchSize int, throttle Throttle, task func(ctx context.Context, index int) error) []error {
+	taskErrors := make([]error, len(members))
+	runTask := func(index int) error {
+		ctx, cancel := context.WithTimeout(ctx, memberTimeout)
+		defer cancel()
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		return task(ctx, index)
+	}
+	for start := 0; start < len(members); start += batchSize {
+		indexesByKey := map[string][]int{}
+		for index := start; index < min(len(members), start+batchSize); index++ {
+			indexesByKey[members[index].ObjectName] = append(indexesByKey[members[index].ObjectName], index)
+		}
 		throttle(func() {
-			ctx, cancel := context.WithTimeout(ctx, memberTimeout)
-			defer cancel()
-			worker.RunConcurrently(batch, batchSize, func(index int, _ error) {
-				if batch[index] = ctx.Err(); batch[index] == nil {
-					batch[index] = task(ctx, start+index)
+			worker.RunConcurrently(slices.Sorted(maps.Keys(indexesByKey)), batchSize, func(_ int, name string) {
+				var err error
+				for _, index := range indexesByKey[name] {
+					// The next version of an unavailable key would only wait for another timeout.
+					if !errors.Is(err, record.ErrUnavailable) && !errors.Is(err, context.DeadlineExceeded) {
+						err = runTask(index)
+					}
+					taskErrors[index] = err
 				}
 			})
 		})
@@ -117,7 +134,7 @@ func (s *Store) List(ctx context.Context, set int) iter.Seq2[record.Key, error] 
 // SelectDeadMembers returns those of members that do not reference p now. Unlike Remove, it proves nothing about later swaps.
 func (s *Store) SelectDeadMembers(ctx context.Context, p *Pack, members []codec.PackMember, throttle Throttle) (dead []codec.PackMember, err error) {
 	isDead := make([]bool, len(members))
-	err = cmp.Or(runInBatches(ctx, len(members), recordio.MaxConcurrency, throttle, func(ctx context.Context, index int) error {
+	err = cmp.Or(runInBatches(ctx, members, recordio.MaxConcurrency, throttle, func(ctx context.Context, index int) error {
 		stored, err := s.options.References.ReadMember(ctx, members[index])
 		isDead[index] = err == nil && !p.IsReferencedBy(&stored)
 		return err
@@ -149,7 +166,7 @@ func (s *Store) Remove(ctx context.Context, p *Pack, throttle Throttle) error {
 	if err := s.Close(ctx, p); err != nil {
 		return err
 	}
-	memberErrors := runInBatches(ctx, len(p.Manifest), recordio.MaxConcurrency, throttle, func(ctx context.Context, index int) error {
+	memberErrors := runInBatches(ctx, p.Manifest, recordio.MaxConcurrency, throttle, func(ctx context.Context, index int) error {
 		return s.options.References.ReleaseMember(ctx, p.Manifest[index], p.PackRef)
 	})
 	if err := cmp.Or(memberErrors...); err != nil {
