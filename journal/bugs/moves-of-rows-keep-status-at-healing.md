@@ -13,8 +13,9 @@ It has the simulation's lowest limits: a disk tracks 2 missed writes and checkpo
 
 A row is stored marked, so the sweep's comparison copied rows that were still in flight, and each copy counted as missed by the other disks. That part is fixed.
 
-Disks still repair up to 24 rows a second without any fault. My guess is that they really miss them: a burst of imports overflows a backlog of 32 keys, the disk answers that it is busy,
-and the import succeeds on the other `W`. `healing` would then be the right answer. I have not confirmed that. If so, the mover should wait for busy disks.
+Disks still repair up to 24 rows a second without any fault. They really miss them: a burst of imports overflows a backlog of 32 keys, the disk answers that it is busy,
+and the import succeeds on the other `W`. In the last third of the debugging output of seed 4000012 at `c927aad8`, disks refused 1,452 imports as busy, and no mark timed out.
+So `healing` is the right answer, and the mover should wait for busy disks.
 
 Seed 6000097 at `ec7a581d` failed the same way without any move, as one of 180 seeds with object lock. It had the same limit of 2 missed writes, and about 150 requests a second throughout the 2 minutes.
 So a steady load may suffice: more than 2 writes between two polls are marked without their last disk, and that peer then counts as lagging. The product's limit is 32,768. I have not confirmed this guess either.
