@@ -65,9 +65,10 @@ The last two miss 1.45. In so small a cluster, most packers had fewer than 12 ne
 
 **Wrong guesses.** The first run on real processes passed with no pack at all, since 35 medium objects do not give 16 packers six each. The test now adds such objects and requires packs.
 Its next run failed because `locate` skipped a server that had stuttered 10 s before, which was [a bug of `locate`](bugs/locate-skipped-stuttering-server.md).
+The histories of that run, one with versions and one without, 66,458 operations in all, were linearizable. Each ended with 245 or 246 objects in packs.
 
 **Versions of one key** are swapped and released in turn. Together they share a token and are five times as fast (60 swaps in 0.36 s instead of 1.9 s, in virtual time), so they do not fence each other, as first guessed.
-But their rows then form one commit, which the simulation's backlog of 32 keys refuses. Seeds 15000165 and 16000187 of [Checking packs](checking-packs.md) pass at 1a47af53 with this change and with
+But their rows then form one commit, which the simulation's backlog of 32 keys refuses. The three failing seeds of [Checking packs](checking-packs.md) pass at 1a47af53 with this change and with
 a retiring set's search for uncommitted packs. Any change alters their schedules, so that is no proof.
 
 ## Missing
