@@ -44,7 +44,7 @@ Run A had the cache (42b7da7c) and the scheduler of 1e38c623. Run B added [expec
 | p99 of a cached GET, which needs no disk, in those windows | 26 to 85 | 25 to 217 | 28 to 68 |
 
 **The targets are missed on these machines.** Run B's third window at 3x is void, because the rebuilt disk's emulator ran out of space.
-The cache's own gain is the difference between the cold row and the warm window after it: 14 ms and 10 MB/s at 1x, 24 ms and 33 MB/s at 2x, and 150 ms and 46 MB/s at 3x. The copies for substitutes were not measured alone.
+The cache's own gain is the difference between the cold row and the warm window after it: 14 ms and 10 MB/s at 1x, 24 ms and 33 MB/s at 2x, and 150 ms and 46 MB/s at 3x, where full flash also disturbed the cold window. The copies for substitutes were not measured alone.
 
 ### Where the time goes: run A's second warm windows
 
@@ -77,7 +77,24 @@ At 3x the median machine computed on 1.9 of its 8 cores (90%: 2.3), of which the
 - At 3x the disks are busy, with 890 small reads a second in the set. The 272 missed bodies need about a third of them. **The rest are ranges:** of 233 a second, one in eight lies on the paused or the rebuilt disk, and takes 11 seeks.
   Their offsets are uniform in 256 GB, so no cache helps.
 - In run B, servers declared themselves overloaded 29 times in 6 minutes, against twice in run A's windows. At 3x the set then made 1,060 and 1,169 small reads a second, against 944 and 890.
-  Two or three disks idled for 17 to 43% of the time, while the others were saturated. Ranges that avoid an overloaded server by decoding are the probable cause. No run isolates it.
+  Two or three disks idled for 17 to 43% of the time, while the others were saturated. Ranges that avoid an overloaded server by decoding are the probable cause. No run isolates it. 26b5ff51 restricts both the decoding and the declarations, and was not run on these machines.
+
+### One idle host
+
+`--scale 0.02 --memory-ratio 5` on 32 vCPUs, with flash on tmpfs, removes the machines' own tail: HEAD had a p99 of 11 to 22 ms. With a million records, half a minute of GETs warms the cache
+to 14 to 18% misses at the usual popularity. Each commit is one run, and no request failed.
+
+| Worst p99 in ms, at the rebuild's MB/s | 1x | 2x | 3x |
+|---|--:|--:|--:|
+| The cache with the previous scheduler, shortly before 42b7da7c | 84 at 96 | 88 at 85 | 164 at 36 |
+| 26b5ff51, default settings | 66 at 96 | 91 at 97 | 135 at 57 |
+| 26b5ff51, `--duty-cycles 0.023` | 60 at 60; 57 at 63 | 87 at 59; 81 at 59 | 127 at 51; 120 at 61 |
+| Target | 55 at 60: **missed** | 90 at 55: met at this scale | 110 at 50: **missed** |
+| A source's time in the last of those windows, %: small reads; rebuild; idle | 26; 31; 38 | 47; 33; 17 | 63; 29; 5 |
+
+**What stands in the way.** The slowest operation is always the range GET; the p99 of small GETs is 43 to 49, 61 to 68 and 87 to 92 ms with the limited rebuild. At 3x the sources have no idle time,
+and ranges cause about 520 of the set's 850 small reads a second, by calculation. A perfect body cache would remove at most a third.
+The target of 130 MB/s within 100 ms is **missed** too: at 1x the default reaches 95 to 106 MB/s, and the rebuilt disk is then 81 to 92% busy. A higher duty cycle was not tried.
 
 ### What broke, and what did not
 
@@ -93,7 +110,7 @@ At 3x the median machine computed on 1.9 of its 8 cores (90%: 2.3), of which the
 
 ### Wear
 
-The medians and ranges of all warm windows, for a server of 12 disks that has this load all day. The second row counts the blocks that reached the virtual disk, with those of ext4's journal.
+The medians and ranges of all warm windows, for a server of 12 disks that has this load all day. The second row counts the blocks that reached the virtual disk, with those of the filesystem's journal.
 
 | TB a day | 1x | 2x | 3x |
 |---|--:|--:|--:|
