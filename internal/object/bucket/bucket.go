@@ -79,6 +79,11 @@ func (c *Catalog) changeBucketState(ctx context.Context, name string, bucket *co
 
 // CreateBucket creates a bucket. It succeeds without effect if the bucket exists, unless that has other tags than the given ones.
 func (c *Catalog) CreateBucket(ctx context.Context, name string, tags ...codec.Pair) error {
+	return c.createBucket(ctx, name, tags, func(codec.BucketRecord) {})
+}
+
+// createBucket calls onCreated with the record of a bucket that this call has created.
+func (c *Catalog) createBucket(ctx context.Context, name string, tags []codec.Pair, onCreated func(codec.BucketRecord)) error {
 	if err := cmp.Or(codec.ValidateBucketName(name), codec.ValidateTags(tags, codec.MaxBucketTagCount)); err != nil {
 		return err
 	}
@@ -110,7 +115,11 @@ func (c *Catalog) CreateBucket(ctx context.Context, name string, tags ...codec.P
 			return err
 		}
 		identity := codec.BucketIdentity{Generation: bucket.Epoch + 1, Created: c.records.GetSetTime(c.locateBucket(name).Set)}
-		return c.activateBucket(ctx, name, codec.BucketRecord{BucketIdentity: identity, Epoch: bucket.Epoch, EncodedTags: encodedTags, Revision: bucket.Revision})
+		created := codec.BucketRecord{BucketIdentity: identity, Epoch: bucket.Epoch, EncodedTags: encodedTags, Revision: bucket.Revision}
+		if err = c.activateBucket(ctx, name, &created); err == nil {
+			onCreated(created)
+		}
+		return err
 	})
 }
 
@@ -122,14 +131,14 @@ func (c *Catalog) updateModTime(ctx context.Context, name string, bucket *codec.
 	return c.swapBucket(ctx, name, bucket)
 }
 
-func (c *Catalog) activateBucket(ctx context.Context, name string, bucket codec.BucketRecord) error {
+func (c *Catalog) activateBucket(ctx context.Context, name string, bucket *codec.BucketRecord) error {
 	sets := c.listScopeSets(name, AllKeys)
-	if err := c.changeBucketState(ctx, name, &bucket, codec.BucketActive); err != nil {
+	if err := c.changeBucketState(ctx, name, bucket, codec.BucketActive); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, recordio.TakeoverTimeout)
 	defer cancel()
-	if err := c.writeScopes(ctx, name, sets, bucket); err != nil {
+	if err := c.writeScopes(ctx, name, sets, *bucket); err != nil {
 		c.logger.Debug("some scopes stay closed until their first write", "bucket", name, "error", err)
 	}
 	return nil
@@ -181,7 +190,7 @@ func (c *Catalog) finishDeletion(ctx context.Context, name string, bucket codec.
 	}
 	ctx, cancel := recordio.NewCleanupContext(ctx)
 	defer cancel()
-	_ = c.activateBucket(ctx, name, bucket) // If this fails, the next write aborts the deletion.
+	_ = c.activateBucket(ctx, name, &bucket) // If this fails, the next write aborts the deletion.
 	return err
 }
 

@@ -50,7 +50,9 @@ func (c *Catalog) CreateBucketWithLock(ctx context.Context, name string, tags ..
 	if err != nil && !errors.Is(err, s3error.ErrNoSuchBucket) {
 		return err
 	}
-	if err := c.CreateBucket(ctx, name, tags...); err != nil {
+	isLocked := false
+	err = c.createBucket(ctx, name, tags, func(created codec.BucketRecord) { isLocked = c.lockNewBucket(ctx, name, &created) == nil })
+	if err != nil || isLocked {
 		return err
 	}
 	if err := c.SetVersioning(ctx, name, protocol.VersioningEnabled); err != nil {
@@ -60,6 +62,16 @@ func (c *Catalog) CreateBucketWithLock(ctx context.Context, name string, tags ..
 		lock.IsEnabled = true
 		return lock
 	})
+}
+
+// lockNewBucket replaces only the revisions that its request has written, so a slow request is not too late for its own steps.
+func (c *Catalog) lockNewBucket(ctx context.Context, name string, created *codec.BucketRecord) error {
+	for _, mode := range []protocol.VersioningMode{protocol.VersioningPreparing, protocol.VersioningEnabled} {
+		if err := c.changeVersioning(ctx, name, created, mode, protocol.ObjectLock{}); err != nil {
+			return err
+		}
+	}
+	return c.changeVersioning(ctx, name, created, protocol.VersioningEnabled, protocol.ObjectLock{IsEnabled: true})
 }
 
 // GetObjectLock is GetVersioning for the object lock.
