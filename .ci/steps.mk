@@ -3,7 +3,7 @@
 # These have timeouts in real time, or delay a step that has. The other steps get only the processor time that these leave.
 real_time_steps := build build-static build-releases test rollback newest-haproxy race race-healing-processes race-servers regression-scenarios open-bug-scenarios
 background_steps := lint-go lint-python typecheck-python build-race build-simulation race-healing race-virtual-time transfer \
-	mutations-by-tests mutations-by-seeds slot-move-seeds machine-move-seeds seeds version-seeds determinism vet tidy format-go
+	mutations-by-tests mutations-by-seeds slot-move-seeds machine-move-seeds seeds version-seeds pack-seeds determinism vet tidy format-go
 steps := $(real_time_steps) $(background_steps)
 
 core_count := $(shell nproc)
@@ -41,6 +41,7 @@ seeds: slot-move-seeds
 machine-move-seeds: seeds
 version-seeds: machine-move-seeds
 determinism: version-seeds
+pack-seeds: mutations-by-seeds
 mutations-by-seeds: build-simulation
 endif
 
@@ -151,6 +152,12 @@ machine-move-seeds:
 version-seeds:
 	scripts/simulate.sh run 2 5000000
 	scripts/simulate.sh run 50 3000000
+
+# Plain ones, one with slot moves, and some with versions.
+pack-seeds:
+	scripts/simulate.sh run 8 9000015
+	scripts/simulate.sh run 1 10000015
+	scripts/simulate.sh run 3 12000015
 
 determinism:
 	scripts/simulate.sh verify 20

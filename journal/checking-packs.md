@@ -18,7 +18,7 @@ a row's slot had left its set and was returning, and a row keeps its revision in
 
 **Cost.** A seed takes about 15 s instead of 2, because most of its objects have extents and its faults last 20 s.
 
-**Open.** At 1a47af53, 3 of 201 seeds ended with `recovery`, and none with a loss or a wrong answer. All three have versions and object lock, so CI runs no seeds of packs yet, only the mutations.
+**Open.** At 1a47af53, 3 of 201 seeds ended with `recovery`, and none with a loss or a wrong answer. All three have versions and object lock. CI runs the mutations, and 12 seeds without object lock.
 
 | Seed | Symptom | Probable cause, not confirmed |
 |---|---|---|
