@@ -67,12 +67,12 @@ func (c *hotKeyCluster) overloadFirstChoice() {
 	require.Equal(c.t, c.choices[1], c.Nodes[c.choices[1]].Records.FindHolder(c.key))
 }
 
-// startLoad sends a read or an overwrite every 5 ms, from any server but the first choice.
+// startLoad sends a read or an overwrite each millisecond, from any server but the first choice.
 func (c *hotKeyCluster) startLoad() (stop func()) {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var requests sync.WaitGroup
 	requests.Go(func() {
-		for random := rand.New(rand.NewPCG(1, 1)); ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+		for random := rand.New(rand.NewPCG(1, 1)); ctx.Err() == nil; time.Sleep(time.Millisecond) {
 			gateway, isWrite := c.choices[1+random.IntN(len(c.choices)-1)], random.IntN(2) == 0
 			requests.Go(func() { assert.NoError(c.t, c.sendRequest(gateway, isWrite)) })
 		}
