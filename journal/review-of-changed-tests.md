@@ -98,3 +98,35 @@ Bytes that waited in the kernel through the freeze, and are read only after it w
 | `api/s3api`, `access/policy` | Examples of unsupported features were replaced by ones that still are. |
 | `storage/scheduler` | No test lost a line. |
 | `test/transfer`, `test/harddisk`, `scripts/bench-*.sh` | Measurements. The workloads of `bench-garbage.sh`, `stream` and `contended`, and two windows of `full-size`, changed, so their figures are not comparable with earlier ones. |
+
+## A fourth review
+
+A model that wrote none of the changes read the diff of every existing test, scenario, mutation and CI file from commit `6872dba8` to `7ff137b5`, commits `cf3d05e5` and `ffcda2c7`,
+and `test/movemodel` since `8726206`. It also read single commits, because the whole diff hides a test that was added and then relaxed. The first four rows are such tests.
+
+| Weaker | Change | Now |
+|---|---|---|
+| `TestDisksKeepUpWithAFaultAboveThePeakLoad` | `badfec59` raised the p99 limits from 170 and 400 ms to 260 and 500, lowered a rebuild rate from 27 to 22 MB/s, allowed 199 refusals instead of 0, and ran 15 s instead of 60. Its message does not say so. | Restored. 40 of 40 runs pass, 8 of 8 with the race detector, and 353 of 353 more at three times the peak. |
+| `TestFaultsNeverYieldAWrongBodyOrReuseAnOffset`, `TestChoicesFollowRandomDelays` | `61d15dc2` ran 4 seeds instead of 8, and `26b5ff51` 500 cases instead of 2,000. Neither message says so. | Restored. Both pass. |
+| `TestSlowLinksGiveNoKeyASecondHolder` | `90ffa44a` sent a fifth of the requests. | Restored. It passes. |
+| `TestPacksAndVersionsUnderFaults` | Since `da7b1ea6`, the erasure has no limit of a minute and bypasses the CLI, and the check of the shards is repeated until it passes. | Not restored: packing continues during that check. The history check and the final read are unchanged. |
+| `TestPackedMediumObjects` | `bb7d1807` dropped the limit of 1.3 seeks for objects above 2 MiB. | Not restored. The test runs only on request, and nothing bounds those seeks. |
+| `simulation/damage_test.go` | Bit rot spares `log/identity-*`, after seed 26 failed. That also spares temporary copies that are no links. | Accepted: damage of the identity needs an operator, and was never meant to be injected. |
+| `simulation/redundancy_test.go` | One audit skips a row whose slot left its set meanwhile. | Accepted: other records already had that exemption, through their new revision. The final audit still reads the row. |
+| `deleted-small-object-stays-on-disk` | It passes with `erasure_limit: 20s`. The assertion and its 60 s are unchanged. | Accepted as a test of that setting. With the default, the content still stays for up to 30 days. |
+| `test/transfer/load_test.go` | Clients avoid an overloaded gateway in every measurement. | The figures assume a balancer that follows the health check, and are not comparable with earlier ones. |
+| `.ci/steps.mk` | The new package `test/events` is left out of the race step. | No existing test is excluded. Its fault tests run only without the race detector. |
+
+| As strict | Change |
+|---|---|
+| `TestTrimmedCursorContinuesInLogOrder` (`cf3d05e5`, `1e245e50`) | The workload now establishes and asserts its precondition, a trimmed cursor. The other assertions are unchanged. |
+| `ffcda2c7` | It changes no test. |
+| `test/movemodel` | Renames. The shared scheduler has the same draws and constants. |
+| `cluster/{health,quorum}`, `extent/fetch`, `cli/bench`, `server/overload_test.go` | Delays replace flags, with the same assertions. `bf2beff4` deleted the test of the hard-disk limit, and `26b5ff51` restored it unchanged. One new test's delay follows that limit. |
+| The older tests of `storage/scheduler` | The same limits. Slowness is asserted as an exact delay. |
+| `test/load/burst_test.go` | Five times the load under the same limit |
+| The rest of `test/simulation`, `test/faults` and `test/history` | Old seeds keep their workloads. Two mutations follow their code. The checker of locks tries one more date that a default retention may really have. |
+| `api/s3api`, `access/policy` | Examples of unsupported features that are now supported were replaced or removed. |
+
+The model also read the code of erasure, packs and the body cache, and found no sequence that loses data or gives a wrong answer. Before format version 5 they write only the empty directory `body-cache`, which commit `8726206` ignores.
+One suspicion remains: `CollectGarbage` treats the shards of a key whose extent map it cannot read as referenced, so `skerry heal compact` could succeed without erasing them. Partitions of 20, 45 and 120 s did not cause that.

@@ -14,7 +14,7 @@ import (
 func TestChoicesFollowRandomDelays(t *testing.T) {
 	runScriptedSet(t, func(t *testing.T, s *scriptedSet) {
 		random := rand.New(rand.NewPCG(1, 2))
-		for range 500 {
+		for range 2000 {
 			var delays diskDelays
 			for position := range s.Servers {
 				delays[position] = time.Duration(random.IntN(2)) * time.Millisecond << random.IntN(14)

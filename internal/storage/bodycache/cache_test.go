@@ -275,7 +275,7 @@ func TestHungDeviceCausesOnlyMisses(t *testing.T) {
 
 // Each seed stores and finds bodies among errors, torn writes, damage and restarts.
 func TestFaultsNeverYieldAWrongBodyOrReuseAnOffset(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runWithCache(t, func(t *testing.T, f *fixture) {
 				random, writeEnds := rand.New(rand.NewPCG(seed, 1)), map[string]int64{}

@@ -202,25 +202,25 @@ func TestOnePolicyServesClientsAndARebuildOnEveryDrive(t *testing.T) {
 	}
 }
 
-// With a depth of 4, about 2,700 reads are refused at three times the peak. Usually none is, but the load is random.
+// With a depth of 4, thousands of reads are refused at three times the peak.
 func TestDisksKeepUpWithAFaultAboveThePeakLoad(t *testing.T) {
 	for _, expected := range []struct {
 		loadFactor     float64
 		maxP99         time.Duration
 		minRebuildRate float64
 	}{
-		{loadFactor: 2, maxP99: 260 * time.Millisecond, minRebuildRate: 22e6},
-		{loadFactor: 3, maxP99: 500 * time.Millisecond, minRebuildRate: 8e6},
+		{loadFactor: 2, maxP99: 170 * time.Millisecond, minRebuildRate: 27e6},
+		{loadFactor: 3, maxP99: 400 * time.Millisecond, minRebuildRate: 8e6},
 	} {
 		t.Run(fmt.Sprint(expected.loadFactor), func(t *testing.T) {
 			virtualtime.Test(t, func(t *testing.T) {
-				set := simulateFault(t, "datasheet", expected.loadFactor, 1, 15*time.Second)
+				set := simulateFault(t, "datasheet", expected.loadFactor, 1, time.Minute)
 				set.assertResults(t, expected.maxP99, expected.minRebuildRate)
 				var refusalCount int64
 				for _, disk := range set.disks {
 					refusalCount += disk.refusalCount.Load()
 				}
-				assert.Less(t, refusalCount, int64(200))
+				assert.Zero(t, refusalCount)
 			})
 		})
 	}
