@@ -159,6 +159,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Sharing what one server knows about a fault](fault-reports.md)
 - [Independent promise check](promise-check.md)
 - [A model-run check of the catch-up, the upgrade and the caches](check-of-catch-up-and-caches.md)
+- [A model-run check of object lock, packs and events](check-of-locks-packs-and-events.md)
 - [Checking late, refused and unanswered writes](late-write-checks.md)
 - [Can the simulation fail?](simulation-mutations.md)
 - [Checking packs](checking-packs.md)
