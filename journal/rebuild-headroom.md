@@ -96,3 +96,53 @@ Writes and GETs are at 81 to 86 ms, and each further 5 ms costs about 10 MB/s. A
 ## The question for separate machines
 
 Do the larger window and the deeper queue hold with 50 million records a disk, on machines that other tenants slow down? One host cannot hold the indexes, and has neither their delays nor their links.
+
+## Where the time goes at full size: commit 26b5ff51
+
+One run of `full-size --scale 1 --repeats 3 --load-factors 1,2,3 --warm-up-seconds 50 --records-seconds 210 extents records` on [16 machines and a client](full-size-run.md), all windows monitored. No answer was wrong, and no request failed or was retried in the stage `extents`.
+The old build did not run on these machines. They were quieter than those of the last run: a cached GET had a p99 of 18 to 50 ms instead of 77 to 101. So this run does not show what the changes gained.
+
+| Job | Each window: worst p99 in ms, at MB/s | Limit | Target | |
+|---|--:|--:|--:|---|
+| **The main job** | **120 at 55; 98 at 60; 135 at 52** | 65 at 60, by the model | 100 at 60, then 80 | **100 met in 1 of 3; 80 missed** |
+| 2x | 174 at 28; 174 at 33; 176 at 27 | | 150 at 30 | **Missed** |
+| 3x | 319 at 9; 307 at 7; 287 at 8 | | No failure | Met in all three |
+| From a replacement until the disk votes, extrapolated from 144 s | **2.1 h, at 6,500 records/s,** after a first scan of 45 s | 64 minutes | 2 h | **Missed** |
+| The fault meanwhile | 137 ms at 2,900 records/s; 141 ms without monitoring | | | |
+
+| Phase, seconds | Half of the machines | 90% | Last |
+|---|--:|--:|--:|
+| Seeding | 133 | 150 | 163 |
+| Restart: ready | 47 | 51 | 51 |
+
+| Mean disk, % of the time, second windows | Small reads | Commits | Extents | Index | Log: sequential reads; large writes | Idle |
+|---|--:|--:|--:|--:|--:|--:|
+| 1x | 34 | 26 | 33 | 2 | 0; 1 | 4 |
+| Its rebuilt disk | 19 | 31 | 39 | 3 | 0; 0 | 9 |
+| 2x | 61 | 14 | 17 | 2 | 0; 1 | 5 |
+| 3x | 70 | 11 | 12 | 3 | 0; 2 | 2 |
+| The record copy | 31 | 40 | 0 | 13 | 10; 1 | 7 |
+| Its new disk | 0 | 52 | 0 | 4 | 0; 33 | 12 |
+| Slowest 1% of the ranges at 1x, ms of 115 | 41 | 30 | 36 | 2 | 0; 1 | 4 |
+| Of the writes, ms of 101 | 35 | 26 | 33 | 3 | 0; 0 | 4 |
+
+In that window at 1x, the median request took 12 ms. The median machine computed on 1.1 of its 8 cores (90%: 1.4), and sent 51 MB/s (90%: 62). **The machines are on disk again.** The rebuilt disk idles for 7 to 11% of the time, where it had
+idled for 25%. A server's resident memory reached 3.4 GB, as before the larger window.
+
+**Why the last ones were last.** In the third window at 1x, other tenants took up to 3.8 cores of a machine, against 1.5 in the second. In the first and the third, 14 and 11 of the 22 or 23 slowest ranges lay in the 5 s after the pause began.
+Without the first 10 s, their ranges have a p99 of 106 instead of 121 and 117 ms. Only 0 to 5 of the slowest were the first range of their file, so the start of the pause matters more than the uncached layouts.
+
+**What stands in the way.** At 2x, small reads take 61% of a disk, against 57% on the idle host, and the machines add their own delay. Almost a third of those reads decode ranges. The record copy was not changed:
+lookups in the index take 11% of a source meanwhile, as much as the copy's own reads. What limits its rate is not known.
+
+## What must keep holding
+
+One run each of `test/harddisk/run` at 6694437d on an idle host, with encryption. No request failed, and no answer was wrong.
+
+| Scenario | Worst p99, ms | Limit |
+|---|--:|--:|
+| `cold`, 30 s | 52; it was 59 | 60 |
+| `cleanup`: during the 3.7 s of deletions; the purge | 126; 56 | 150 |
+| `reboot`, one server at a time: during its 93 s; the next 20 s | 70; 90 | 100 |
+
+The reboot of all servers at once was interrupted for lack of time. `bulk` and `burst` were not measured again on the emulator.
