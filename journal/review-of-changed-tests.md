@@ -130,3 +130,6 @@ and `test/movemodel` since `8726206`. It also read single commits, because the w
 
 The model also read the code of erasure, packs and the body cache, and found no sequence that loses data or gives a wrong answer. Before format version 5 they write only the empty directory `body-cache`, which commit `8726206` ignores.
 One suspicion remains: `CollectGarbage` treats the shards of a key whose extent map it cannot read as referenced, so `skerry heal compact` could succeed without erasing them. Partitions of 20, 45 and 120 s did not cause that.
+
+**A test that had lost its mutation.** With the deeper read queue, `TestAbandonedReadsDoNotDelayTheRecovery` passed without cancellation, and CI reported `load-cancellation` as missed. It now sends five times the abandoned reads
+under the same limit. The recovery's p99 is then 45 to 53 ms, and 455 to 543 ms without cancellation, in five runs each.
