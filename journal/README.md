@@ -294,6 +294,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Two late writes passed on times that proved nothing](bugs/late-writes-beside-unknown-times.md)
 - [A late write was compared with the clocks of another group](bugs/late-write-across-groups.md)
 - [A slow CreateBucket with object lock was too late for itself](bugs/creation-with-lock-was-late-for-itself.md)
+- [The simulation's checker timed out on a correct history](bugs/checker-search-of-long-writes.md)
 - [An assumed freeze was taken for a wrong clock of the client](bugs/freeze-taken-for-clock-lead.md)
 - [An idle disk did not notice that its drive was gone](bugs/idle-removed-drive.md)
 - [An interrupted automatic format was never resumed](bugs/interrupted-format.md)

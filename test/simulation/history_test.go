@@ -240,9 +240,32 @@ func convertOperations(operations []operation) (events []porcupine.Operation) {
 		case writeCounts[op.etag] == 1:
 			op.outcome, event.Return = appliedUnanswered, max(event.Call, firstSeen[op.etag])
 		}
+		if op.kind == writeObject && op.outcome != unknown && op.etag != absent && writeCounts[op.etag] == 1 {
+			event.Call = min(max(event.Call, findLatestPredecessorCall(operations, op)), event.Return)
+		}
 		events = append(events, event)
 	}
 	return events
+}
+
+// findLatestPredecessorCall returns a sequence number after which write, the only one with its ETag, has applied if that ETag was seen.
+// An operation that left the key with another ETag, and ended before one that saw this ETag began, precedes write.
+func findLatestPredecessorCall(operations []operation, write operation) (latestCall int64) {
+	isSuccessOnKey := func(op operation) bool {
+		return op.key == write.key && op.outcome == succeeded && (op.kind == readObject || op.kind == writeObject)
+	}
+	var lastSeen int64
+	for _, op := range operations {
+		if isSuccessOnKey(op) && (op.kind == readObject && op.etag == write.etag || op.kind == writeObject && op.ifMatch == write.etag) {
+			lastSeen = max(lastSeen, op.call.sequence)
+		}
+	}
+	for _, op := range operations {
+		if isSuccessOnKey(op) && op.etag != write.etag && op.response.sequence < lastSeen {
+			latestCall = max(latestCall, op.call.sequence)
+		}
+	}
+	return latestCall
 }
 
 // findUnexplained returns the first operation to end that is not in the longest partial linearization.
