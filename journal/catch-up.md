@@ -1,6 +1,6 @@
 # Catching up with 50 million records
 
-Status: current, except that the leading peer of a bulk copy [no longer reads its log](bulk-copy.md).
+Status: current.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Sharing a hard disk by measured time
 
-Status: current, except for [the length of a turn](disk-deadlines.md).
+Status: current.
 
 ## Problem
 

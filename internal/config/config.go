@@ -12,7 +12,6 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
 	"skerry/internal/maintenance/pace"
-	"skerry/internal/object/access/webidentity"
 )
 
 const minMemoryLimit = 8 << 20
@@ -32,7 +31,6 @@ type Config struct {
 	Memory   Memory
 	Heal     Heal
 	Audit    AuditSettings
-	Issuers  []webidentity.Issuer
 
 	// InitialFormatVersion is a lower bound of the cluster's active format version.
 	InitialFormatVersion format.Version
@@ -110,9 +108,6 @@ func (f *File) Resolve(baseDirectory string) (*Config, error) {
 		return nil, err
 	}
 	if c.Audit, err = f.Audit.resolve(baseDirectory); err != nil {
-		return nil, err
-	}
-	if c.Issuers, err = f.Identity.resolve(baseDirectory); err != nil {
 		return nil, err
 	}
 	if err := f.resolveSecrets(c); err != nil {

@@ -17,7 +17,6 @@ import (
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/server"
-	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testnode"
 )
@@ -28,7 +27,7 @@ const catchUpServerCount = 8
 
 func runWithLowCatchUpLimits(t *testing.T, test func(*fixture)) {
 	configure := func(options *server.NodeOptions) {
-		options.CatchUpLimits = catchup.Limits{MissedWriteCount: 64, ChangePageSize: 32, DigestPageSize: 2048, MinWindowKeyCount: 500}
+		options.CatchUpLimits = catchup.Limits{MissedWriteCount: 64, ChangePageSize: 32, DigestPageSize: 2048}
 		options.Store.SegmentSize = 1 << 20
 	}
 	runSimulation(t, testnode.Options{ServerCount: catchUpServerCount, Configure: configure}, func(f *fixture) {
@@ -42,13 +41,11 @@ func formatRecordKey(prefix string, index int) record.Key {
 	return record.Key{Name: fmt.Sprintf("Key/%s/%06d", prefix, index)}
 }
 
-func (f *fixture) writeRecord(prefix string, index int) {
-	_, err := f.cluster.Nodes[0].Records.Write(f.Context(), formatRecordKey(prefix, index), record.Write{Data: []byte(prefix)})
-	assert.NoError(f, err)
-}
-
 func (f *fixture) writeRecords(prefix string, count int) {
-	worker.RunConcurrently(make([]struct{}, count), 256, func(index int, _ struct{}) { f.writeRecord(prefix, index) })
+	worker.RunConcurrently(make([]struct{}, count), 256, func(index int, _ struct{}) {
+		_, err := f.cluster.Nodes[0].Records.Write(f.Context(), formatRecordKey(prefix, index), record.Write{Data: []byte(prefix)})
+		assert.NoError(f, err)
+	})
 }
 
 func (f *fixture) requireStoredRecords(server int, prefix string, count int) {
@@ -213,34 +210,15 @@ func TestRebuildCopiesWhatTheLogOfOnePeerLacks(t *testing.T) {
 }
 
 func TestTrimmedCursorContinuesInLogOrder(t *testing.T) {
-	const missedCount, overwritesPerKeptRecord = 1500, 32
+	const missedCount = 1500
 	configure := func(options *server.NodeOptions) { options.Store.MinArchivedChanges = 1 }
 	runSimulation(t, testnode.Options{ServerCount: 4, Configure: configure}, func(f *fixture) {
 		f.writeRecords("equal", 100)
 		time.Sleep(5 * time.Second)
 		f.cluster.Stop(damagedServer)
-		var cursors []disk.Cursor
-		for peer := range damagedServer {
-			cursors = append(cursors, f.getStore(peer).Head())
-		}
-		isAnyRetained := func() bool {
-			for peer, cursor := range cursors {
-				if _, isRetained := f.getStore(peer).Resolve(cursor); isRetained {
-					return true
-				}
-			}
-			return false
-		}
-		// The overwrites make the peers compact their logs. Only live changes are archived and then trimmed,
-		// so every segment also gets records that are never overwritten.
-		for round := 0; round < 4 || isAnyRetained(); round++ {
-			require.Less(f, round, 20, "the peers must trim their changes")
-			worker.RunConcurrently(make([]struct{}, missedCount), 256, func(index int, _ struct{}) {
-				f.writeRecord("missed", index)
-				if index%overwritesPerKeptRecord == 0 {
-					f.writeRecord(fmt.Sprint("kept", round), index)
-				}
-			})
+		// The overwrites make the peers compact their logs.
+		for range 4 {
+			f.writeRecords("missed", missedCount)
 			time.Sleep(30 * time.Second)
 		}
 		for peer := range damagedServer {

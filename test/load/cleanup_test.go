@@ -23,14 +23,14 @@ func TestBulkDeletionAndPurgeLeaveThePipelineFast(t *testing.T) {
 		cleaner := c.createClient("cleaner")
 		cleaner.timeout = time.Minute
 
-		deleteKeys := func(keys []string) {
+		deletion := measureInterval("deletion", func() {
 			var requests sync.WaitGroup
-			for batch := range slices.Chunk(keys, keysPerRequest) {
+			for batch := range slices.Chunk(deletedKeys, keysPerRequest) {
 				requests.Go(func() { assert.Equal(t, len(batch), cleaner.deleteObjects(batch)) })
 			}
 			requests.Wait()
-		}
-		deletion := measureInterval("deletion", func() { deleteKeys(deletedKeys) })
+		})
+		assert.Equal(t, cleaner.accessKeyID, c.findSaturatingOwners()[admission.ResourceSetDeletions])
 		purge := measureInterval("purge", func() {
 			require.Eventually(t, func() bool { return c.countPurgedTombstones() >= len(deletedKeys) }, time.Minute, time.Second)
 		})
@@ -39,11 +39,6 @@ func TestBulkDeletionAndPurgeLeaveThePipelineFast(t *testing.T) {
 		p.assertLatency(purge, 150*time.Millisecond)
 		const minDeletionRate = 64_000 / 30.0
 		assert.Greater(t, float64(len(deletedKeys))/deletion.end.Sub(deletion.start).Seconds(), minDeletionRate)
-
-		// The requests queue only if they meet at one gateway.
-		cleaner.gatewayCount = 1
-		deleteKeys(deletedKeys[:len(deletedKeys)/2])
-		assert.Equal(t, cleaner.accessKeyID, c.findSaturatingOwners()[admission.ResourceSetDeletions])
 	})
 }
 

@@ -131,27 +131,19 @@ func (s groupState) listSuccessors(op *operation) (successors []any) {
 	}
 }
 
-// effect has the finalityTime of an operation, because the order of pending covers only its other limit.
-type effect struct {
-	kind         operationKind
-	key          objectKey
-	etag         string
-	ifAbsent     bool
-	finalityTime time.Duration
-}
-
 // applyOnePending returns the states that one pending operation produces from one of states.
 // Of several with the same effect, it applies the one that is least likely to be needed later.
 func applyOnePending(states []groupState) (successors []groupState) {
 	for _, state := range states {
-		var effects []effect
+		var effects []operation
 		for _, op := range state.pending {
-			own := effect{kind: op.kind, key: op.key, etag: op.etag, ifAbsent: op.ifAbsent, finalityTime: op.finalityTime}
-			if !state.meetsCondition(op) || slices.Contains(effects, own) {
+			effect := operation{kind: op.kind, key: op.key, etag: op.etag, ifAbsent: op.ifAbsent}
+			effect.finalityTime = op.finalityTime // The order of pending covers only the other limit.
+			if !state.meetsCondition(op) || slices.Contains(effects, effect) {
 				continue
 			}
 			if next, isAllowed := state.applyOperation(op); isAllowed && !next.hasSameContents(state) {
-				successors, effects = append(successors, next), append(effects, own)
+				successors, effects = append(successors, next), append(effects, effect)
 			}
 		}
 	}

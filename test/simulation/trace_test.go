@@ -57,10 +57,8 @@ func (t *trace) reportViolation(format string, arguments ...any) {
 	t.violations = append(t.violations, fmt.Sprintf(format, arguments...))
 }
 
-func (t *trace) hasViolation() bool { return t.countViolations() > 0 }
-
-func (t *trace) countViolations() int {
+func (t *trace) hasViolation() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return len(t.violations)
+	return len(t.violations) > 0
 }

@@ -72,18 +72,14 @@ func (c bucketConfiguration[Document]) storeDocument(r *request, data []byte) er
 	return r.buckets.SetBucketConfiguration(r.ctx, r.bucket, c.kind, data)
 }
 
-func (r *request) readBoundedBody(maxBytes int64) ([]byte, error) {
+// readBoundedXML returns a body that is safe to pass to package strictxml.
+func (r *request) readBoundedXML(maxBytes int64) ([]byte, error) {
 	body, err := r.openBody()
 	if err != nil {
 		return nil, err
 	}
 	body.Reader = http.MaxBytesReader(r.writer, io.NopCloser(body.Reader), maxBytes)
-	return body.ReadAll()
-}
-
-// readBoundedXML returns a body that is safe to pass to package strictxml.
-func (r *request) readBoundedXML(maxBytes int64) ([]byte, error) {
-	data, err := r.readBoundedBody(maxBytes)
+	data, err := body.ReadAll()
 	if err != nil {
 		return nil, err
 	}

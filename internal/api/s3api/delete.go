@@ -11,6 +11,7 @@ import (
 	"skerry/internal/api/s3header"
 	"skerry/internal/api/s3xml"
 	"skerry/internal/object"
+	"skerry/internal/object/access/policy"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/s3error"
 )
@@ -60,12 +61,10 @@ func (t *deleteTarget) UnmarshalXML(decoder *xml.Decoder, start xml.StartElement
 }
 
 type deleteOutcome struct {
-	Key             string
-	VersionID       *string `xml:"VersionId"`
-	IsDeleteMarker  bool    `xml:"DeleteMarker,omitempty"`
-	MarkerVersionID string  `xml:"DeleteMarkerVersionId,omitempty"`
-	Code            string  `xml:",omitempty"`
-	Message         string  `xml:",omitempty"`
+	Key       string
+	VersionID *string `xml:"VersionId"`
+	Code      string  `xml:",omitempty"`
+	Message   string  `xml:",omitempty"`
 }
 
 type deleteResult struct {
@@ -78,17 +77,7 @@ func (r *request) deleteObject() error {
 	if err != nil {
 		return err
 	}
-	if r.versionID != "" {
-		r.audit.removedVersionIDs = []string{r.versionID}
-	}
-	entry := object.DeleteEntry{Key: r.key, VersionID: r.versionID, Condition: condition, DataDenial: r.dataDenial}
-	bypass, err := r.authorizeRemovalBypass(&entry)
-	if err != nil {
-		return err
-	}
-	deleted, err := r.objects.DeleteVersion(r.ctx, r.bucket, entry)
-	r.reportVersion(&codec.Info{VersionID: deleted.VersionID, IsDeleteMarker: deleted.IsDeleteMarker})
-	return r.writeEmpty(http.StatusNoContent, bypass.explainRefusal(err))
+	return r.writeEmpty(http.StatusNoContent, r.objects.DeleteObject(r.ctx, r.bucket, r.key, condition))
 }
 
 func (r *request) deleteObjects() error {
@@ -104,36 +93,29 @@ func (r *request) deleteObjects() error {
 	}
 	var result deleteResult
 	retryableCount := 0
-	addOutcome := func(target deleteTarget, deleted object.Deletion, err error) {
-		outcome, deletion := describeDeletion(target, deleted)
+	addOutcome := func(target deleteTarget, err error) {
+		deletion := audit.Deletion{Key: target.Key}
 		if err != nil {
 			failure := r.reportError(err)
-			deletion.Error, outcome.Code, outcome.Message = failure.Code, failure.Code, failure.Message
+			deletion.Error = failure.Code
 			if failure.Status >= statusClientClosed && failure.Status != http.StatusNotImplemented {
 				retryableCount++
 			}
-			result.Errors = append(result.Errors, outcome)
+			result.Errors = append(result.Errors, deleteOutcome{target.Key, target.VersionID, failure.Code, failure.Message})
 		} else if !document.Quiet {
-			result.Deleted = append(result.Deleted, outcome)
+			result.Deleted = append(result.Deleted, deleteOutcome{Key: target.Key, VersionID: target.VersionID})
 		}
 		r.audit.deletions = append(r.audit.deletions, deletion)
 	}
 	var validTargets []deleteTarget
 	var entries []object.DeleteEntry
-	var bypasses []governanceBypass
 	for _, target := range document.Objects {
-		entry := target.buildEntry()
-		var bypass governanceBypass
-		err := cmp.Or(r.authorizeDeletion(&entry), target.validate())
-		if err == nil {
-			bypass, err = r.authorizeRemovalBypass(&entry)
-		}
-		if err != nil {
-			addOutcome(target, object.Deletion{}, err)
+		if err := cmp.Or(r.authorizeAction(policy.DeleteObject, r.bucket, target.Key), target.validate()); err != nil {
+			addOutcome(target, err)
 			continue
 		}
 		validTargets = append(validTargets, target)
-		entries, bypasses = append(entries, entry), append(bypasses, bypass)
+		entries = append(entries, target.buildEntry())
 	}
 	if err := r.ticket.AdmitBatch(r.ctx, len(document.Objects)); err != nil {
 		return err
@@ -145,7 +127,7 @@ func (r *request) deleteObjects() error {
 		return err
 	}
 	for i, err := range entryErrors {
-		addOutcome(validTargets[i], entries[i].Deleted, bypasses[i].explainRefusal(err))
+		addOutcome(validTargets[i], err)
 	}
 	// Clients retry only a failure of the whole request.
 	if err := r.body.sendTime.CheckRefusal(); err != nil {
@@ -176,21 +158,5 @@ func (t *deleteTarget) buildEntry() object.DeleteEntry {
 	if t.ETag != nil {
 		entry.Condition.IfMatch = *t.ETag
 	}
-	if t.VersionID != nil {
-		entry.VersionID = *t.VersionID
-	}
 	return entry
-}
-
-// describeDeletion returns the element of the response and the audit log's entry, both without an error.
-func describeDeletion(target deleteTarget, deleted object.Deletion) (deleteOutcome, audit.Deletion) {
-	outcome := deleteOutcome{Key: target.Key, VersionID: target.VersionID, IsDeleteMarker: deleted.IsDeleteMarker}
-	if deleted.IsDeleteMarker {
-		outcome.MarkerVersionID = deleted.VersionID
-	}
-	deletion := audit.Deletion{Key: target.Key, VersionID: deleted.VersionID, IsDeleteMarker: deleted.IsDeleteMarker}
-	if target.VersionID != nil {
-		deletion.VersionID, deletion.RemovedVersionID = "", *target.VersionID
-	}
-	return outcome, deletion
 }

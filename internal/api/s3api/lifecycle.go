@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"skerry/internal/object/access"
-	"skerry/internal/object/bucketconfig"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/lifecycle"
 	"skerry/internal/object/s3error"
@@ -46,13 +45,10 @@ func (r *request) putLifecycleRules() error {
 	if err != nil {
 		return err
 	}
-	if err := r.authorizeLifecycleRules(rules); err != nil {
+	if err := r.authorizeLifecycleRules(r.bucket, rules); err != nil {
 		return err
 	}
-	if err := r.buckets.RequireVersionSupport(); err != nil && rules.HasVersionElements() {
-		return err
-	}
-	if authorID := r.options.Keys.GetAuthorID(r.caller); authorID != "" {
+	if authorID := r.options.Keys.GetAuthorID(r.accessKey); authorID != "" {
 		data = lifecycle.AppendAuthor(data, authorID)
 	}
 	switch minimumSize := r.header.Get(minimumSizeHeader); minimumSize {
@@ -75,7 +71,7 @@ func (r *request) setExpirationHeader(info *codec.Info) {
 	if configuration.Lifecycle == nil {
 		return
 	}
-	if expiry := configuration.Lifecycle.FindObjectExpiry(lifecycle.NewObject(r.key, info)); expiry.IsScheduled() && !r.areRulesStopped(configuration) {
+	if expiry := configuration.Lifecycle.FindObjectExpiry(lifecycle.NewObject(r.key, info)); expiry.IsScheduled() && !r.isAuthorRevoked(configuration.LifecycleAuthor) {
 		r.setHeader("X-Amz-Expiration", `expiry-date="`+formatHTTPTime(expiry.Time)+`", rule-id="`+url.PathEscape(expiry.RuleID)+`"`)
 	}
 }
@@ -86,23 +82,18 @@ func (r *request) setAbortHeaders(initiated time.Time) {
 	if configuration.Lifecycle == nil {
 		return
 	}
-	if expiry := configuration.Lifecycle.FindUploadExpiry(r.key, initiated); expiry.IsScheduled() && !r.areRulesStopped(configuration) {
+	if expiry := configuration.Lifecycle.FindUploadExpiry(r.key, initiated); expiry.IsScheduled() && !r.isAuthorRevoked(configuration.LifecycleAuthor) {
 		r.setHeader("X-Amz-Abort-Date", formatHTTPTime(expiry.Time))
 		r.setHeader("X-Amz-Abort-Rule-Id", url.PathEscape(expiry.RuleID))
 	}
 }
 
-// areRulesStopped reports whether the author of the lifecycle rules has lost its key or its permissions.
-func (r *request) areRulesStopped(configuration bucketconfig.Configuration) bool {
-	if configuration.LifecycleAuthor == "" {
+// isAuthorRevoked reports whether the revocation or expiry of the key with authorID has stopped its rules.
+func (r *request) isAuthorRevoked(authorID string) bool {
+	if authorID == "" {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, authorLookupTimeout)
 	defer cancel()
-	author, err := r.options.Keys.FindAuthor(ctx, configuration.LifecycleAuthor)
-	if err != nil {
-		return errors.Is(err, access.ErrUnknownKey)
-	}
-	current, _, err := r.options.Configurations.GetAccess(ctx, r.bucket)
-	return err == nil && author.AuthorizeStoredRules(r.bucket, configuration.Lifecycle, current) != nil
+	return errors.Is(r.options.Keys.CheckAuthor(ctx, authorID), access.ErrUnknownKey)
 }

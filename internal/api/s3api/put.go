@@ -29,9 +29,7 @@ func (r *request) putObject() error {
 	if err != nil {
 		return err
 	}
-	info, err := r.objects.PutObject(r.ctx, object.PutRequest{
-		Bucket: r.bucket, Key: r.key, Body: body, Metadata: metadata, Condition: condition, Protection: r.protection, AdmitInline: r.ticket.AddWriteCredits,
-	})
+	info, err := r.objects.PutObject(r.ctx, object.PutRequest{Bucket: r.bucket, Key: r.key, Body: body, Metadata: metadata, Condition: condition})
 	if errors.Is(err, s3error.ErrPreconditionFailed) || errors.Is(err, s3error.ErrNoSuchKey) {
 		r.discardUnreadBody()
 	}
@@ -39,7 +37,6 @@ func (r *request) putObject() error {
 		return err
 	}
 	r.setExpirationHeader(&info)
-	r.reportNewVersion(&info)
 	r.writeUploadResult(info.ETag, info.Checksum, info.Checksum.Type())
 	return nil
 }

@@ -17,7 +17,6 @@ import (
 	"skerry/internal/object/lifecycle"
 	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/testnode"
-	"skerry/internal/testutil/testobject"
 	"skerry/internal/testutil/virtualtime"
 )
 
@@ -55,6 +54,6 @@ func TestRulesNameTheirAuthorFromFormatVersion4(t *testing.T) {
 		require.Equal(t, key.ID, readAuthor())
 		storeRules(testnode.AccessKey, testnode.SecretKey)
 		require.NotEmpty(t, readAuthor())
-		require.NoError(t, testobject.GetError(node.Keys.FindAuthor(t.Context(), readAuthor())))
+		require.NoError(t, node.Keys.CheckAuthor(t.Context(), readAuthor()))
 	})
 }

@@ -41,15 +41,9 @@ func (c *client) createBucket() error {
 	})
 	// A key that is restricted to an existing bucket may not create it.
 	if statusErr, ok := errors.AsType[*statusError](err); ok && (statusErr.code == "BucketAlreadyOwnedByYou" || statusErr.code == "AccessDenied") {
-		err = nil
+		return nil
 	}
-	if err != nil || !c.options.EnablesVersioning {
-		return err
-	}
-	document := []byte("<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
-	return c.sendWithRetries(&request{method: http.MethodPut, query: "versioning=", body: [][]byte{document}}, func(response *http.Response, _ []byte) error {
-		return checkStatus(response, http.StatusOK)
-	})
+	return err
 }
 
 // putRange uploads the bytes of body in [offset, end) as an object or a part.

@@ -17,7 +17,6 @@ const (
 	methodDiscard            // replies with an empty payload
 	methodHold               // passes the request to the test
 	methodUnknown
-	methodHoldBundle
 )
 
 type heldRequest struct {
@@ -59,7 +58,6 @@ func (c *testCluster) startServer(index int, modifiers ...func(*Options)) {
 	}
 	server := newEchoServer(c.t, options)
 	server.Handle(methodHold, func(r *Request) { c.held <- heldRequest{r, r.Payload.Keep()} })
-	server.HandleBundles(methodHoldBundle, methodHold, nil)
 	server.Start()
 	c.servers[index] = server
 }

@@ -47,9 +47,7 @@ func startClients(cluster *testextent.Cluster, memoryBytes int64) *testCluster {
 
 func (c *testCluster) markDisksRotating() {
 	for position := range c.Nodes {
-		for _, client := range c.clients {
-			client.fetcher.RecordRotation(0, position, true)
-		}
+		c.gateway.fetcher.RecordRotation(0, position, true)
 	}
 }
 

@@ -1,20 +1,16 @@
 package client
 
 import (
-	"math"
 	"slices"
 
 	"skerry/internal/extent"
 	"skerry/internal/extent/fetch"
+	"skerry/internal/extent/message"
 	"skerry/internal/storage/container"
 )
 
-const (
-	// maxPrefetchSize is a group of 8 MiB parts. Each hard disk reads its 6 MB of them with one seek.
-	maxPrefetchSize = container.GroupLength * maxEagerSize
-	// maxShardPrefetchSize shortens the prefetches of a narrow code. It keeps a degraded read within message.MaxReadSize.
-	maxShardPrefetchSize = 6 << 20
-)
+// maxPrefetchSize is a group of 8 MiB parts. Each hard disk reads its 2 MiB of them with one seek.
+const maxPrefetchSize = container.GroupLength * maxEagerSize
 
 // prefetch is a run of consecutive object bytes that one gatherer obtains.
 type prefetch struct {
@@ -68,8 +64,7 @@ func (c *rangeCursor) takeSpan(p *prefetch, targetSize, maxSize int) {
 // ChooseProbeLength returns how much of a range to read for a client that may want only its start: as much
 // as one small read supplies, and at least one block. The parameters are those of Client.Read.
 func ChooseProbeLength(extents []extent.Extent, offset, length int64) int64 {
-	// The rest after a probe must not be a small read, which a busy disk can refuse when the response has begun.
-	if length <= 2*maxSmallSize {
+	if length <= maxSmallSize {
 		return length
 	}
 	cursor, probe := rangeCursor{extents: extents, offset: offset, remaining: length}, &prefetch{}
@@ -79,13 +74,12 @@ func ChooseProbeLength(extents []extent.Extent, offset, length int64) int64 {
 	return int64(probe.size)
 }
 
-// takeGroup moves whole stripes into p, up to the end of a group of adjacent parts, or until p has targetSize bytes.
-func (c *rangeCursor) takeGroup(p *prefetch, initialSet, targetSize int) {
+// takeGroup moves whole stripes into p, up to the end of a group of adjacent parts.
+func (c *rangeCursor) takeGroup(p *prefetch, initialSet int) {
 	set := c.seekExtent().ResolveSet(initialSet)
-	targetSize = min(targetSize, c.seekExtent().DataShards*maxShardPrefetchSize)
 	for {
-		c.takeSpan(p, math.MaxInt, math.MaxInt)
-		if c.remaining == 0 || p.size >= targetSize {
+		c.takeSpan(p, message.MaxReadSize, message.MaxReadSize)
+		if c.remaining == 0 || p.size >= maxPrefetchSize {
 			return
 		}
 		next := c.seekExtent()

@@ -23,12 +23,9 @@ const initialHedgeDelay = 20 * time.Millisecond
 
 // computeHedgeDelay returns the age at which a shard read is hedged, if the set's budget allows.
 func (p *readPolicy) computeHedgeDelay(isRotating bool) time.Duration {
-	return max(cmp.Or(p.latency.ComputeHedgeDelay(0), initialHedgeDelay), p.getMinHedgeDelay(isRotating))
-}
-
-func (p *readPolicy) getMinHedgeDelay(isRotating bool) time.Duration {
+	estimate := cmp.Or(p.latency.ComputeHedgeDelay(0), initialHedgeDelay)
 	if isRotating {
-		return max(p.minHedgeDelay, p.minRotatingHedgeDelay)
+		return max(estimate, p.minHedgeDelay, p.minRotatingHedgeDelay)
 	}
-	return p.minHedgeDelay
+	return max(estimate, p.minHedgeDelay)
 }

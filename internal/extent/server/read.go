@@ -7,9 +7,6 @@ import (
 	"skerry/internal/storage/disk"
 )
 
-// maxRotatingHealReads keeps a hard disk busy while one reply is verified. Further requests wait without their buffers.
-const maxRotatingHealReads = 3
-
 func (s *Server) serveRead(request diskRequest) ([]byte, error) {
 	reads, err := message.DecodeReadRequest(request.body, request.Set.Position, request.Set.DiskCount)
 	if err != nil {
@@ -18,7 +15,7 @@ func (s *Server) serveRead(request diskRequest) ([]byte, error) {
 	var reply []byte
 	switch ctx := request.Context(); request.Class {
 	case transport.Heal:
-		reply = request.readHealRanges(reads) // Healing needs to know what the disk has.
+		reply = request.ReadRanges(ctx, reads, disk.Heal) // Healing needs to know what the disk has.
 	case transport.Bulk:
 		reply = s.cache.ReadRanges(ctx, reads, disk.Bulk, request.readBulkRanges)
 	default:
@@ -33,21 +30,14 @@ func (s *Server) serveRead(request diskRequest) ([]byte, error) {
 	return wire.AppendBool(reply, request.Store.IsRotating()), nil
 }
 
-// readHealRanges is localshard.Disk.ReadRanges within the limit of maxRotatingHealReads.
-func (r diskRequest) readHealRanges(ranges []message.RangeRead) []byte {
-	if r.Store.IsRotating() {
-		if err := r.state.healReads.Acquire(r.Context(), 1); err != nil {
-			return failRanges(ranges, err)
+func (r diskRequest) readBulkRanges(reads []message.RangeRead) []byte {
+	ctx := r.Context()
+	if err := r.state.bulkReads.Acquire(ctx, 1); err != nil {
+		for index := range reads {
+			reads[index].Err = err
 		}
-		defer r.state.healReads.Release(1)
+		return nil
 	}
-	return r.ReadRanges(r.Context(), ranges, disk.Heal)
-}
-
-// failRanges sets the error of each of ranges, and returns their empty output.
-func failRanges(ranges []message.RangeRead, err error) []byte {
-	for index := range ranges {
-		ranges[index].Err = err
-	}
-	return nil
+	defer r.state.bulkReads.Release(1)
+	return r.ReadRanges(ctx, reads, disk.Bulk)
 }

@@ -45,12 +45,10 @@ func appendMarkedRecord(b []byte, marked disk.ShardRef) []byte {
 
 func (s *Source) handleScanLog(c voter.Call, body []byte) error {
 	request := &catchuppb.ScanLogRequest{}
-	if proto.Unmarshal(body, request) != nil || c.Sender < 0 {
+	if proto.Unmarshal(body, request) != nil {
 		return errcode.Malformed
 	}
-	scan := func(ctx context.Context, request *catchuppb.ScanLogRequest) (*catchuppb.ScanLogReply, error) {
-		return s.scanMarkedRecords(ctx, c.Sender, request)
-	}
+	scan := s.scanMarkedRecords
 	if request.ScanBytes == 0 {
 		scan = s.scanKeys
 	}
@@ -61,13 +59,8 @@ func (s *Source) handleScanLog(c voter.Call, body []byte) error {
 	return nil
 }
 
-// scanMarkedRecords looks the listed keys up again, because their records must follow the purge epoch of the reply.
-func (s *Source) scanMarkedRecords(ctx context.Context, peer int, request *catchuppb.ScanLogRequest) (*catchuppb.ScanLogReply, error) {
-	keys, nextPosition, isLast, err := s.listings[peer].readPage(ctx, request.Position, min(request.ScanBytes, maxLogPageBytes))
-	if err != nil {
-		return nil, err
-	}
-	records, err := s.store.GetMarkedRecords(keys)
+func (s *Source) scanMarkedRecords(ctx context.Context, request *catchuppb.ScanLogRequest) (*catchuppb.ScanLogReply, error) {
+	records, nextPosition, isLast, err := s.store.ScanMarkedRecords(ctx, request.Position, int(min(request.ScanBytes, maxLogPageBytes)), disk.Heal)
 	reply := &catchuppb.ScanLogReply{NextPosition: nextPosition, IsLast: isLast}
 	for _, marked := range records {
 		reply.MarkedRecords = appendMarkedRecord(reply.MarkedRecords, marked)

@@ -4,7 +4,6 @@ package holder
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -18,14 +17,13 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/recordname"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/message"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
-	"skerry/internal/storage/bodycache"
 )
 
 const (
@@ -41,29 +39,26 @@ type Holder struct {
 	sets     *quorum.Sets
 	codec    *erasure.Codec
 	clock    *stall.Monitor
-	rows     RowIndex
 
 	partitionLocks growing.Array[partitionLock] // by set
 	keys           *lru.Cache[record.Key, *keyState]
-	bodies         *bodyCache       // nil if the cache is small
-	flashBodies    *bodycache.Cache // nil without flash
+	bodies         *bodyCache // nil if the cache is small
 	loads          *combine.Group[loadKey, loadResult]
 	ended          endedWrites
 	workers        worker.Pool
 	isDraining     atomic.Bool
 	counters       counters
-	latency        struct{ grant, export, unlocked, validate, body, shards, rowShards, healShards quorum.LatencyEstimator }
+	latency        struct{ grant, export, unlocked, validate, body, shards, healShards quorum.LatencyEstimator }
 }
 
 // New registers the holder's methods on t. cacheBytes bounds its cached locks and data.
-func New(t *transport.Transport, locks *lock.Manager, replicas *replica.Registry, rows RowIndex, cacheBytes int64, flashBodies *bodycache.Cache) *Holder {
+func New(t *transport.Transport, locks *lock.Manager, replicas *replica.Registry, cacheBytes int64) *Holder {
 	sets := replicas.Sets()
 	keyCacheBytes, bodies := divideCache(cacheBytes)
 	h := &Holder{
 		locks:    locks,
 		replicas: replicas,
 		sets:     sets,
-		rows:     rows,
 		codec:    erasure.NewCodec(sets.Get(0).DiskCount),
 		clock:    t.Clock().Stalls(),
 		keys:     lru.New[record.Key](keyCacheBytes, (*keyState).evict),
@@ -71,20 +66,13 @@ func New(t *transport.Transport, locks *lock.Manager, replicas *replica.Registry
 		loads:    combine.NewGroup[loadKey, loadResult](1, maxSharedLoadDelay),
 		ended:    endedWrites{oldestPending: map[uint64]uint64{}},
 	}
-	h.flashBodies = flashBodies
-	t.Handle(rpc.OfferBody, h.handleOfferBody)
-	t.Handle(rpc.Forward, func(caller *transport.Request) { h.routeForward(caller, (*keyState).submit) })
-	t.Handle(rpc.ForwardBundle, h.handleForwardBundle)
+	t.Handle(rpc.Forward, h.handleForward)
 	t.Handle(rpc.RevokeLock, h.handleRevoke)
 	return h
 }
 
-// routeForward passes the request of caller to submit, unless it is refused, relayed or needs no lock.
-func (h *Holder) routeForward(caller *transport.Request, submit func(*keyState, *operation)) {
+func (h *Holder) handleForward(caller *transport.Request) {
 	request, err := forward.DecodeRequest(caller.Payload.Bytes, h.sets)
-	if err == nil && recordname.IsRow(request.Key.Name) {
-		err = fmt.Errorf("key=%q is a row, which has no lock: %w", request.Key.Name, errcode.Malformed)
-	}
 	if err != nil {
 		caller.Fail(err)
 		return
@@ -103,18 +91,20 @@ func (h *Holder) routeForward(caller *transport.Request, submit func(*keyState, 
 		h.workers.Go(func() { h.serveUnlockedRead(set, op) })
 		return
 	}
-	if target, found := forward.FindRelayTarget(set, &op.Request); found {
-		h.workers.Go(func() { forward.Relay(caller, set, target, op.Request) })
-		return
+	if op.RelayTargets != 0 {
+		// The preferred holder may respond to this server although not to the
+		// gateway. Two holders would revoke each other's lock.
+		preferred := protocol.SelectHolder(protocol.HashKey(set.Index, op.Key.Name), set.ResponsivePositions())
+		if preferred != set.Position && op.RelayTargets.Has(preferred) {
+			h.workers.Go(func() { forward.Relay(caller, set, preferred, op.Request) })
+			return
+		}
 	}
-	submit(h.getKeyState(set, op.Key), op)
-}
-
-func (h *Holder) getKeyState(set *quorum.Set, key record.Key) *keyState {
-	if k, found := h.keys.Get(key); found {
-		return k
+	k, found := h.keys.Get(op.Key)
+	if !found {
+		k = h.keys.GetOrSet(op.Key, newKeyState(h, set, op.Key), keyOverheadBytes)
 	}
-	return h.keys.GetOrSet(key, newKeyState(h, set, key), keyOverheadBytes)
+	k.submit(op)
 }
 
 // handleRevoke needs no timer for a reservation, because disks repeat a revocation.

@@ -118,20 +118,8 @@ func ReadWriteRequest(d *wire.Decoder) (r WriteRequest) {
 	return r
 }
 
-// MarkSubject selects what a MarkRequest is about.
-type MarkSubject uint8
-
-// A later revision supersedes one that a disk has missed, but not its rows. So a mark is about them only once the disks have replied.
-const (
-	MarksRevision MarkSubject = iota
-	MarksRevisionAndRows
-	// MarksOnlyRows does not say that the revision is committed.
-	MarksOnlyRows
-)
-
 // MarkRequest announces that a revision is committed.
 type MarkRequest struct {
-	Subject      MarkSubject
 	Key          string
 	Revision     revisioned.Revision
 	Acknowledged diskset.Mask // disks known to hold the revision durably
@@ -139,20 +127,12 @@ type MarkRequest struct {
 
 // Append appends the encoding of r to b.
 func (r MarkRequest) Append(b []byte) []byte {
-	b = r.Acknowledged.Append(AppendRevision(wire.AppendString(b, r.Key), r.Revision))
-	if r.Subject != MarksRevision {
-		b = append(b, byte(r.Subject))
-	}
-	return b
+	return r.Acknowledged.Append(AppendRevision(wire.AppendString(b, r.Key), r.Revision))
 }
 
 // ReadMarkRequest decodes a value written by MarkRequest.Append.
 func ReadMarkRequest(d *wire.Decoder) MarkRequest {
-	r := MarkRequest{Key: d.Text(), Revision: ReadRevision(d), Acknowledged: diskset.ReadMask(d)}
-	if d.Len() > 0 {
-		r.Subject = MarkSubject(d.Int(int(MarksOnlyRows)))
-	}
-	return r
+	return MarkRequest{Key: d.Text(), Revision: ReadRevision(d), Acknowledged: diskset.ReadMask(d)}
 }
 
 // ValidateRequest asks whether a holder's cached revision is still the newest.

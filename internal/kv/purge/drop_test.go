@@ -13,6 +13,7 @@ import (
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/recordname"
 	"skerry/internal/format/revisioned"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/purge"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/voter"
@@ -22,7 +23,7 @@ import (
 
 type unlimitedPacer struct{}
 
-func (unlimitedPacer) RunStep(_ context.Context, work func()) { work() }
+func (unlimitedPacer) AdmitScan(context.Context) int { return message.MaxScanKeyCount }
 
 // interceptedWrites calls beforePut between the voter's checks of a write and its storage.
 type interceptedWrites struct {

@@ -13,10 +13,10 @@ import (
 	"skerry/internal/storage/disk"
 )
 
-// Pacer limits the cost of the scans of purges and drops.
+// Pacer limits the rate of a drop.
 type Pacer interface {
-	// RunStep calls work, and then pauses in proportion to its cost.
-	RunStep(ctx context.Context, work func())
+	// AdmitScan waits until a page of keys may be scanned, and returns its size.
+	AdmitScan(ctx context.Context) (keyCount int)
 }
 
 // Purger removes records for one incarnation of a disk. Its methods require a voting disk,

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 	"unique"
 	"unsafe"
 
@@ -55,13 +56,13 @@ type window struct {
 // scanPage adds one page of keys to the window.
 func (p *importPass) scanPage(ctx context.Context) error {
 	w := p.window
-	step := p.BeginStep(ctx)
+	startTime := time.Now()
 	entries, nextName, err := p.Records.ScanMove(ctx, p.move, w.endName, scanPageSize)
 	if err != nil {
 		return err
 	}
 	p.progress.recordActivity()
-	p.throttleWork(ctx, step, p.getDutyCycle)
+	p.throttleWork(ctx, time.Since(startTime), p.getDutyCycle)
 	for _, scanned := range entries {
 		entry := newExportedEntry(scanned.Key.Name, scanned.Value, scanned.Newest)
 		w.entries = append(w.entries, entry)

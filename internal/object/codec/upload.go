@@ -9,7 +9,6 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/extent"
 	"skerry/internal/format/recordname"
-	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 )
 
@@ -41,9 +40,7 @@ type UploadRecord struct {
 	Receipt record.Receipt
 	// IfMatch and IfNoneMatch are the condition of the creation, which must hold at the completion.
 	IfMatch, IfNoneMatch string
-	// Protection is what the creation has asked for. It is not kept in UploadCompleted.
-	Protection    protocol.Protection
-	unknownFields []byte
+	unknownFields        []byte
 	// Each takeover doubles the next timeout, so that two slow completions do not cancel each other forever.
 	TakeoverCount int
 }
@@ -77,12 +74,9 @@ func (u *UploadRecord) EncodeMeta() []byte {
 		if !u.Receipt.IsZero() {
 			meta = appendTextField(meta, uploadReceiptField, string(u.appendResult(u.Receipt.Append(nil))))
 		}
-		if u.Protection != (protocol.Protection{}) {
-			meta = appendTextField(meta, uploadProtectionField, string(u.Protection.Append(nil)))
-		}
 		return append(meta, u.unknownFields...)
 	}
-	return append(appendTextField(u.appendResult(meta), uploadVersionIDField, u.Object.VersionID), u.unknownFields...)
+	return append(u.appendResult(meta), u.unknownFields...)
 }
 
 // appendResult appends the fields of Object that answer a completion.
@@ -118,14 +112,10 @@ func DecodeUpload(key record.Key, value record.Value) (u UploadRecord, err error
 		d.Bytes() // unused
 		u.TakeoverCount = d.Int(MaxTakeoverCount)
 		u.Object.Metadata = readMetadata(d)
-		var receipt, protection string
+		var receipt string
 		u.unknownFields = readTaggedFields(d, map[protowire.Number]*string{
-			uploadIfMatchField: &u.IfMatch, uploadIfNoneMatchField: &u.IfNoneMatch, uploadReceiptField: &receipt, uploadProtectionField: &protection,
+			uploadIfMatchField: &u.IfMatch, uploadIfNoneMatchField: &u.IfNoneMatch, uploadReceiptField: &receipt,
 		})
-		if protection != "" && d.Err() == nil {
-			d = wire.NewDecoder([]byte(protection))
-			u.Protection = protocol.ReadProtection(d)
-		}
 		if receipt != "" && d.Err() == nil {
 			d = wire.NewDecoder([]byte(receipt))
 			u.Receipt = record.ReadReceipt(d)
@@ -133,7 +123,7 @@ func DecodeUpload(key record.Key, value record.Value) (u UploadRecord, err error
 		}
 	} else {
 		u.readResult(d)
-		u.unknownFields = readTaggedFields(d, map[protowire.Number]*string{uploadVersionIDField: &u.Object.VersionID})
+		u.unknownFields = readTaggedFields(d, nil)
 	}
 	return u, checkDecoded(d, recordname.KindUpload)
 }

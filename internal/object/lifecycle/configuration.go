@@ -45,7 +45,6 @@ type Rule struct {
 	Filter                         *Filter
 	Status                         string
 	Expiration                     *Expiration
-	NoncurrentVersionExpiration    *NoncurrentExpiration
 	AbortIncompleteMultipartUpload *UploadExpiration
 }
 
@@ -88,11 +87,10 @@ type Tag struct {
 	Value string
 }
 
-// Expiration has an age or a date at which current versions are deleted, or applies to delete markers without other versions.
+// Expiration has either an age or a date.
 type Expiration struct {
-	Days                      *int
-	Date                      *time.Time
-	ExpiredObjectDeleteMarker *bool
+	Days *int
+	Date *time.Time
 }
 
 // UploadExpiration is the age at which a multipart upload is aborted.
@@ -153,10 +151,8 @@ func (r *Rule) validate() error {
 		return fmt.Errorf("expected Status %s or %s, not %.40q", statusEnabled, statusDisabled, r.Status)
 	case (r.Filter == nil) == (r.Prefix == nil):
 		return errors.New("expected either Filter or Prefix; an empty Filter selects the whole bucket")
-	case r.Expiration == nil && r.NoncurrentVersionExpiration == nil && r.AbortIncompleteMultipartUpload == nil:
-		return errors.New("expected Expiration, NoncurrentVersionExpiration or AbortIncompleteMultipartUpload")
-	case r.Expiration != nil && r.Expiration.removesMarkers() && len(r.getPredicates().Tags) > 0:
-		return errors.New("a rule with ExpiredObjectDeleteMarker cannot filter by Tag")
+	case r.Expiration == nil && r.AbortIncompleteMultipartUpload == nil:
+		return errors.New("expected Expiration or AbortIncompleteMultipartUpload")
 	}
 	if r.Filter != nil {
 		if err := r.Filter.validate(); err != nil {
@@ -165,11 +161,6 @@ func (r *Rule) validate() error {
 	}
 	if r.Expiration != nil {
 		if err := r.Expiration.validate(); err != nil {
-			return err
-		}
-	}
-	if r.NoncurrentVersionExpiration != nil {
-		if err := r.NoncurrentVersionExpiration.validate(); err != nil {
 			return err
 		}
 	}
@@ -231,10 +222,8 @@ func (p Predicates) validate() error {
 
 func (e *Expiration) validate() error {
 	switch {
-	case e.ExpiredObjectDeleteMarker != nil && !e.deletesObjects():
-		return nil
-	case (e.Days == nil) == (e.Date == nil), e.removesMarkers():
-		return errors.New("expected exactly one of Days, Date and ExpiredObjectDeleteMarker in Expiration")
+	case (e.Days == nil) == (e.Date == nil):
+		return errors.New("expected either Days or Date in Expiration")
 	case e.Days != nil:
 		return validateDays("Days", *e.Days)
 	case !e.Date.Truncate(day).Equal(*e.Date):
@@ -243,8 +232,6 @@ func (e *Expiration) validate() error {
 		return nil
 	}
 }
-
-func (e *Expiration) deletesObjects() bool { return e != nil && (e.Days != nil || e.Date != nil) }
 
 func validateDays(name string, days int) error {
 	if days < 1 || days > maxDays {

@@ -119,7 +119,5 @@ func (c *Coordinator) CopyPart(ctx context.Context, ref recordname.UploadRef, pa
 		return codec.Part{}, err
 	}
 	defer closeBody()
-	part, err := c.PutPart(ctx, ref, partNumber, body)
-	part.SourceVersionID = body.SourceVersionID
-	return part, err
+	return c.PutPart(ctx, ref, partNumber, body)
 }

@@ -1,10 +1,7 @@
 package multipart
 
 import (
-	"time"
-
 	"skerry/internal/format/recordname"
-	"skerry/internal/kv/protocol"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
 )
@@ -14,9 +11,8 @@ type CreateUploadRequest struct {
 	Bucket, Key  string
 	Metadata     codec.Metadata
 	Algorithm    codec.ChecksumAlgorithm
-	ChecksumType codec.ChecksumType  // empty for the default of Algorithm
-	Condition    object.Condition    // applies at the completion, together with that of CompleteRequest
-	Protection   protocol.Protection // as in object.PutRequest
+	ChecksumType codec.ChecksumType // empty for the default of Algorithm
+	Condition    object.Condition   // applies at the completion, together with that of CompleteRequest
 }
 
 // CompletedPart is a client's reference to an uploaded part.
@@ -34,8 +30,6 @@ type CompleteRequest struct {
 	ChecksumType codec.ChecksumType // optional expected type
 	Size         *int64             // optional expected size
 	Condition    object.Condition
-	// AuthorizeProtection, if set, must accept the Protection of the upload's creation before the object is written.
-	AuthorizeProtection func(protection protocol.Protection, initiated time.Time) error
 }
 
 // PartListing is one page of an upload's parts.

@@ -25,14 +25,6 @@ type slownessDetector struct {
 	score         int
 	lastSampleEnd time.Time
 	slowUntil     time.Time
-	delay         time.Duration // service time of the latest slow call
-}
-
-func (d *slownessDetector) getDelay(now time.Time) time.Duration {
-	if now.Before(d.slowUntil) {
-		return d.delay
-	}
-	return 0
 }
 
 func (d *slownessDetector) addSample(startTime, endTime time.Time, serviceTime, slowTime time.Duration) {
@@ -49,7 +41,7 @@ func (d *slownessDetector) addSample(startTime, endTime time.Time, serviceTime, 
 	}
 	switch d.score {
 	case slowScore:
-		d.slowUntil, d.delay = endTime.Add(probationInterval), serviceTime
+		d.slowUntil = endTime.Add(probationInterval)
 	case 0:
 		d.slowUntil = time.Time{}
 	}
@@ -73,10 +65,10 @@ func (s *Scheduler) judgeCallLocked(call *slot, diskTime time.Duration, now time
 	}
 }
 
-// GetDeviceDelay returns the service time of a slow device's small reads or commits, and 0 for any other device.
-func (s *Scheduler) GetDeviceDelay() time.Duration {
+// IsSlow reports whether the device's small reads or commits take far longer than on any healthy one.
+func (s *Scheduler) IsSlow() bool {
 	now := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return max(s.readSlowness.getDelay(now), s.commitSlowness.getDelay(now))
+	return now.Before(s.readSlowness.slowUntil) || now.Before(s.commitSlowness.slowUntil)
 }

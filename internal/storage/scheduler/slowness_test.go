@@ -26,27 +26,27 @@ func (f *fixture) repeatCall(count int, class Class, serviceTime time.Duration) 
 func TestDegradedDiskIsSlowUntilItsReadsAreFastAgain(t *testing.T) {
 	runOnBothMedia(t, func(t *testing.T, f *fixture) {
 		for range 3 {
-			require.Zero(t, f.GetDeviceDelay())
+			require.False(t, f.IsSlow())
 			f.repeatCall(1, Client, degradedReadTime)
 			f.repeatCall(3, Commit, seekTime)
 		}
-		require.Equal(t, degradedReadTime, f.GetDeviceDelay())
+		require.True(t, f.IsSlow())
 
 		time.Sleep(probationInterval)
-		require.Zero(t, f.GetDeviceDelay(), "an avoided disk must get another read")
+		require.False(t, f.IsSlow(), "an avoided disk must get another read")
 		f.repeatCall(1, Client, degradedReadTime)
 		for range slowScore {
-			require.Equal(t, degradedReadTime, f.GetDeviceDelay())
+			require.True(t, f.IsSlow())
 			f.repeatCall(1, Client, seekTime)
 		}
-		require.Zero(t, f.GetDeviceDelay())
+		require.False(t, f.IsSlow())
 	})
 }
 
 func TestDiskWithSlowCommitsIsSlow(t *testing.T) {
 	runOnBothMedia(t, func(t *testing.T, f *fixture) {
 		f.repeatCall(slowScore, Commit, 2*slowCommitTime)
-		require.Equal(t, 2*slowCommitTime, f.GetDeviceDelay())
+		require.True(t, f.IsSlow())
 	})
 }
 
@@ -57,7 +57,7 @@ func TestBusyDiskIsNeverSlow(t *testing.T) {
 		for range 1000 {
 			f.callers.Go(func() {
 				f.repeatCall(1, Client, seekTime)
-				assert.Zero(t, f.GetDeviceDelay())
+				assert.False(t, f.IsSlow())
 			})
 		}
 		f.callers.Wait()
@@ -71,6 +71,6 @@ func TestOneStallOfManyCallsDoesNotMakeADiskSlow(t *testing.T) {
 			f.callers.Go(func() { f.repeatCall(1, Client, time.Minute) })
 		}
 		f.callers.Wait()
-		require.Zero(t, f.GetDeviceDelay())
+		require.False(t, f.IsSlow())
 	})
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/base/wire"
-	"skerry/internal/storage/bodycache"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/encryption"
 	"skerry/internal/storage/flash"
@@ -196,8 +195,7 @@ func (v *Volume) detachFlash(directory string, catalog Catalog) error {
 		return err
 	}
 	// A worn device becomes read-only.
-	bodyCacheDirectory := path.Join(path.Dir(directory), bodycache.DirectoryName) // No server would expire its entries.
-	if err := errors.Join(v.Device.StoredFS.RemoveAll(directory), v.Device.StoredFS.RemoveAll(bodyCacheDirectory)); err != nil {
+	if err := v.Device.StoredFS.RemoveAll(directory); err != nil {
 		v.Logger.Warn("cannot delete the previous directory on flash, which is no longer used", "path", directory, "cause", err)
 	}
 	return nil

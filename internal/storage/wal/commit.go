@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/storage/device"
@@ -71,11 +70,10 @@ type committer struct {
 	lastPathCheck time.Time
 	completed     []waiter
 	lastDuration  time.Duration
-	smallCommits  *rate.Limiter
 }
 
 func (l *Log) runCommitter() {
-	c := committer{log: l, smallCommits: rate.NewLimiter(maxSmallCommitRate, maxSmallCommitBurst)}
+	c := committer{log: l}
 	defer c.closeFile()
 	for {
 		select {
@@ -83,7 +81,7 @@ func (l *Log) runCommitter() {
 			return
 		case <-l.commitSignal:
 		}
-		c.paceCommit()
+		l.waitForCommitInterval(c.lastDuration)
 		// Groups that are opened later either send another signal or wait for the lazy timer.
 		l.mutex.Lock()
 		groupCount := len(l.state.groups)

@@ -24,7 +24,6 @@ class Server:
     host: str
     port: int
     disk: str
-    flash: str
 
     def get_address(self) -> str:
         return f"{self.host}:{self.port}"

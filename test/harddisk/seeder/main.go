@@ -15,7 +15,6 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/cli/bench/seeded"
 	"skerry/internal/config"
@@ -49,7 +48,7 @@ func (c *describeCommand) Run() error {
 	}
 	var servers []map[string]any
 	for _, server := range cluster.Servers {
-		servers = append(servers, map[string]any{"host": server.Host, "port": server.S3Port, "disk": server.Disks[0], "flash": server.FlashDirectory})
+		servers = append(servers, map[string]any{"host": server.Host, "port": server.S3Port, "disk": server.Disks[0]})
 	}
 	return json.NewEncoder(os.Stdout).Encode(map[string]any{"access_key": cluster.AccessKey, "secret_key": cluster.SecretKey, "servers": servers})
 }
@@ -66,15 +65,7 @@ func (d *seededDisk) Validate() error { return d.getSet().Validate() }
 
 // useStore opens the disk in directory for the duration of use.
 func useStore(directory string, use func(*disk.Store) error) error {
-	options := disk.Options{Directory: directory, Media: media.HDD, MeasureRecord: codec.MeasureRecord, IndexMemoryBytes: 1}
-	boundDirectory, err := volume.ReadFlashDirectory(vfs.Default, directory)
-	if err != nil {
-		return err
-	}
-	if boundDirectory != "" {
-		options.FlashDirectory = filepath.Dir(boundDirectory)
-	}
-	store, err := disk.Open(options)
+	store, err := disk.Open(disk.Options{Directory: directory, Media: media.HDD, MeasureRecord: codec.MeasureRecord, IndexMemoryBytes: 1})
 	if err != nil {
 		return err
 	}
@@ -122,19 +113,15 @@ func (c *writeCommand) Run() error {
 	return errors.Join(image.Save(c.Image), output.Flush())
 }
 
-// selectIndexOptions returns the table options of the index's medium. They have no compression if the server under test
+// selectIndexOptions returns the table options of a hard disk. They have no compression if the server under test
 // has left options without it, as release 8726206 does.
 func selectIndexOptions(directory string) (*pebble.Options, error) {
-	indexDirectory, err := tablestore.FindIndexDirectory(directory)
-	if err != nil {
-		return nil, err
-	}
-	paths, _ := filepath.Glob(filepath.Join(indexDirectory, "OPTIONS-*")) // The pattern is valid.
+	paths, _ := filepath.Glob(filepath.Join(directory, volume.IndexDirectory, "OPTIONS-*")) // The pattern is valid.
 	if len(paths) == 0 {
 		return nil, fmt.Errorf("the index of directory=%q has no options; start its server once", directory)
 	}
 	text, err := os.ReadFile(paths[len(paths)-1])
-	options := dataset.NewIndexOptions(indexDirectory == filepath.Join(directory, volume.IndexDirectory))
+	options := dataset.NewIndexOptions()
 	if bytes.Count(text, []byte("compression=NoCompression")) == len(options.Levels) {
 		for level := range options.Levels {
 			options.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }

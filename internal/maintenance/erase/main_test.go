@@ -1,9 +1,0 @@
-package erase_test
-
-import (
-	"testing"
-
-	"skerry/internal/testutil/virtualtime"
-)
-
-func TestMain(m *testing.M) { virtualtime.Main(m) }
