@@ -136,7 +136,7 @@ linters:
           deny: *higher-layers
           allow: [skerry/internal/base, skerry/internal/format, skerry/internal/cluster, skerry/internal/storage,
                   skerry/internal/kv, skerry/internal/extent, skerry/internal/object]
-        # Inside the object layer the order is s3error, codec, internal/recordio, bucket, reference, object, multipart.
+        # Inside the object layer the order is s3error, codec, internal/recordio, bucket, outbox, reference, object, multipart.
         object-codec:
           list-mode: lax
           files: ["**/internal/object/codec/**", "**/internal/object/s3error/**", "!$test"]
@@ -152,12 +152,12 @@ linters:
           files: ["**/internal/object/reference/**", "!$test"]
           deny: *later-object-packages
           allow: [skerry/internal/object/s3error, skerry/internal/object/codec, skerry/internal/object/internal,
-                  skerry/internal/object/bucket]
+                  skerry/internal/object/bucket, skerry/internal/object/outbox]
         maintenance-object:
           list-mode: lax
           files: ["**/internal/maintenance/**", "!$test"]
           deny: [{pkg: skerry/internal/object, desc: background tasks get S3 operations from package server}]
-          allow: [skerry/internal/object/codec, skerry/internal/object/reference]
+          allow: [skerry/internal/object/codec, skerry/internal/object/reference, skerry/internal/object/pack]
         maintenance:
           list-mode: lax
           files: ["**/internal/maintenance/**", "!$test"]

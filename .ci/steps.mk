@@ -3,7 +3,7 @@
 # These have timeouts in real time, or delay a step that has. The other steps get only the processor time that these leave.
 real_time_steps := build build-static build-releases test rollback newest-haproxy race race-healing-processes race-servers regression-scenarios open-bug-scenarios
 background_steps := lint-go lint-python typecheck-python build-race build-simulation race-healing race-virtual-time transfer \
-	mutations-by-tests mutations-by-seeds slot-move-seeds machine-move-seeds seeds determinism vet tidy format-go
+	mutations-by-tests mutations-by-seeds slot-move-seeds machine-move-seeds seeds version-seeds pack-seeds determinism vet tidy format-go
 steps := $(real_time_steps) $(background_steps)
 
 core_count := $(shell nproc)
@@ -14,7 +14,7 @@ unchecked_python_files := $(addprefix ./test/clients/testdata/,boto3_operations.
 	$(addprefix ./test/harddisk/,clusters.py disks.py disturbances.py features.py healing.py processes.py scenarios.py seek-model.py soak.py)
 python_files := $(filter-out $(unchecked_python_files),$(shell find . -name '*.py'))
 # The scenarios would otherwise build these one by one, within their timeouts.
-releases := 8726206 071869f
+releases := 8726206 071869f 586ee3e
 $(foreach commit,$(releases),$(eval export BINARY_$(commit) := $(BUILD_DIRECTORY)/$(commit)/skerry))
 # Two steps of the simulation run at a time, and a seed takes up to 4 GiB.
 export JOBS := $(shell echo $$(($(core_count) < 16 ? $(core_count) : $(core_count) / 2)))
@@ -39,7 +39,9 @@ race-healing race-virtual-time: build-race
 slot-move-seeds: build-simulation
 seeds: slot-move-seeds
 machine-move-seeds: seeds
-determinism: machine-move-seeds
+version-seeds: machine-move-seeds
+determinism: version-seeds
+pack-seeds: mutations-by-seeds
 mutations-by-seeds: build-simulation
 endif
 
@@ -95,7 +97,7 @@ test: build
 # Only the real previous release shows that it can read what this tree writes before an upgrade is finalized.
 rollback: build build-releases
 	export SKERRY_TEST_BINARY=$$BUILD_DIRECTORY/skerry
-	go test ./test/compatibility -run Version4Release -version4-binary "$$BINARY_8726206"
+	go test ./test/compatibility -run 'Version[14]Release' -version4-binary "$$BINARY_8726206" -version1-binary "$$BINARY_586ee3e"
 
 # The step test uses Debian's HAProxy, which is the oldest supported one.
 newest-haproxy: build
@@ -103,10 +105,10 @@ newest-haproxy: build
 	export SKERRY_TEST_BINARY=$$BUILD_DIRECTORY/skerry PATH=$$BUILD_DIRECTORY/haproxy/bin:$$PATH
 	go test -count 1 ./test/clients ./test/faults -run 'Proxy|RollingRestart'
 
-# test/healing has its own steps. The other omitted packages of test/ run their servers as processes without the race detector.
+# test/healing has its own steps, and test/events would take several minutes. The other omitted packages of test/ run their servers as processes without the race detector.
 race: build
 	export SKERRY_TEST_BINARY=$$BUILD_DIRECTORY/skerry
-	packages=$$(go list ./test/... ./... | grep -vE '^skerry/test/(clients|cluster|compatibility|faults|healing|load|operations)$$' |
+	packages=$$(go list ./test/... ./... | grep -vE '^skerry/test/(clients|cluster|compatibility|events|faults|healing|load|operations)$$' |
 		grep -vxF $(addprefix -e ,$(virtual_time_packages)))
 	go test -race -timeout 40m -p $(race_package_count) $$packages
 
@@ -146,6 +148,16 @@ slot-move-seeds:
 
 machine-move-seeds:
 	scripts/simulate.sh run 40 2000000
+
+version-seeds:
+	scripts/simulate.sh run 2 5000000
+	scripts/simulate.sh run 50 3000000
+
+# Plain ones, one with slot moves, and some with versions.
+pack-seeds:
+	scripts/simulate.sh run 8 9000015
+	scripts/simulate.sh run 1 10000015
+	scripts/simulate.sh run 3 12000015
 
 determinism:
 	scripts/simulate.sh verify 20

@@ -7,6 +7,7 @@ The first line of an entry says whether its decision is current, superseded or r
 ## Locks and records
 
 - [Many clients that update one key conditionally](conditional-updates.md)
+- [Where object lock is enforced](protection-at-the-holder.md)
 - [Loads, hedges and the size of the holder's cache](holder-loads.md)
 - [Combining a hot key's requests](hot-key-combining.md)
 - [Inline objects: shard count, size limit and device operations](inline-shards.md)
@@ -20,7 +21,12 @@ The first line of an entry says whether its decision is current, superseded or r
 - [One seek for a cold small GET](small-object-bodies.md)
 - [Tickets as token ranges](write-tickets.md)
 - [The rules of a write as arguments](write-rules.md)
+- [An authorization expires on the holder's clock](expiry-of-authorizations.md)
 - [A model of object versions](model-of-versions.md)
+- [Object versions in the record protocol](versions.md)
+- [Checking histories of versions](checker-of-versions.md)
+- [Object lock above the records, and its checker](object-lock-for-users.md)
+- [The feed of events](event-feed.md)
 
 ## Disk storage
 
@@ -28,11 +34,13 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Disk: bad sectors, lost entries and exhausted resources](disk-damage.md)
 - [Disk: the CPU time of a commit](disk-commit-cost.md)
 - [Disk: optional flash](disk-flash.md)
+- [Flash: the body cache, and 150 million records](flash-body-cache.md)
 - [Disk: 30 minutes with all background work](disk-long-run.md)
 - [Disk: an overload that sustained itself](disk-overload.md)
 - [Disk: index block size, and 50 million records](disk-index-blocks.md)
 - [Index: compression and packed rows](index-compression.md)
 - [Index: when it exceeds the memory](index-beyond-memory.md)
+- [Index: staying in the page cache](index-residency.md)
 - [Disk lifecycle and the cluster state](disk-lifecycle.md)
 - [Disk: writes that neither block nor read the index](disk-overlay.md)
 - [Disk: one seek per commit](disk-prewritten-log.md)
@@ -42,17 +50,23 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Disk: reading the index before serving](disk-index-preload.md)
 - [Disk: one I/O scheduler](disk-scheduler.md)
 - [Sharing a hard disk by measured time](disk-time-shares.md)
+- [Giving a rebuild's sources less to do](disk-deadlines.md)
+- [The main job at two and three times the peak load](rebuild-headroom.md)
 - [An own log, with Pebble only as its index](own-log.md)
 
 ## Extents
 
 - [Popular objects from memory](extent-read-cache.md)
 - [A contended key above the inline limit](contended-uploads.md)
+- [One more byte: hot keys above the inline limit](size-cliffs.md)
 - [Containers instead of a file per shard](extent-containers.md)
 - [A disk that fails during an upload or a read](extent-failover.md)
 - [Extent layout: unit size, shard count and throughput](extent-layout.md)
 - [Objects of 128 KiB to 8 MiB](extent-medium-objects.md)
+- [Packs](packs.md)
 - [The seeks of uploads and deletions](extent-write-seeks.md)
+- [Fewer seeks for uploads](upload-seeks.md)
+- [Fewer seeks for downloads](download-seeks.md)
 - [Slow clients, paused gateways and absent servers](extent-slow-clients.md)
 - [Uploads that do not depend on the slowest server](extent-spare-shards.md)
 - [Streams on hard disks, and one large file](extent-streams.md)
@@ -60,6 +74,7 @@ The first line of an entry says whether its decision is current, superseded or r
 ## Healing
 
 - [Catching up with 50 million records](catch-up.md)
+- [Copying 50 million records in two hours](bulk-copy.md)
 - [Finding unreferenced extents](heal-garbage-collection.md)
 - [Rebuilding on hard disks](heal-hard-disks.md)
 - [One repair queue, and healing that nothing single can stop](heal-one-queue.md)
@@ -69,10 +84,14 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Client reads beside a rebuild, and the last gaps in its rate](heal-read-priority.md)
 - [Decoding repairs at the sources](repair-at-sources.md)
 - [One pacer, and progress from the remaining work](one-pacer.md)
+- [Pacing scans by disk time](disk-time-pacing.md)
 
 ## Peer transport
 
 - [Moving keys away from overloaded and stalled servers](overloaded-holders.md)
+- [What 48 machines wait for](waits-on-48-machines.md)
+- [A server that is slow but alive](starved-server.md)
+- [One expected delay for each disk and class](expected-delay.md)
 - [An own peer transport](own-transport.md)
 - [Peer health by group, and what a load balancer sees](peer-health.md)
 - [Addresses, DNS and duplicate processes](peer-handshake.md)
@@ -86,10 +105,13 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Permissions and logs that fail safely](access-and-logs.md)
 - [Proving that a copy is equal](migration-and-backup.md)
 - [CORS and lifecycle rules](bucket-rules.md)
+- [Versions in the S3 API, their expiry, and the restore of a bucket](versions-for-users.md)
 - [Many buckets, uploads and parts](large-counts.md)
 - [One cache for bucket configurations](bucket-configuration.md)
 - [Removing the records of deleted buckets](deleted-buckets.md)
 - [Expired access keys](expired-keys.md)
+- [Temporary credentials without stored state](temporary-credentials.md)
+- [Bucket policies without a new single point of failure](bucket-policies.md)
 - [Bucket usage and quotas](bucket-usage.md)
 - [A coordinator for each quota](quota-coordinator.md)
 - [Storing and caching access keys](object-access-keys.md)
@@ -99,6 +121,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [The packages of the object layer](object-packages.md)
 - [One fair queue](fair-queue.md)
 - [Credits from the disks](disk-credits.md)
+- [A bulk load of tiny objects, and their deletion](bulk-load.md)
 - [Admission control](s3-admission.md)
 - [Throughput far beyond saturation](overload-collapse.md)
 - [Idle and slow connections](s3-connections.md)
@@ -136,8 +159,10 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Sharing what one server knows about a fault](fault-reports.md)
 - [Independent promise check](promise-check.md)
 - [A model-run check of the catch-up, the upgrade and the caches](check-of-catch-up-and-caches.md)
+- [A model-run check of object lock, packs and events](check-of-locks-packs-and-events.md)
 - [Checking late, refused and unanswered writes](late-write-checks.md)
 - [Can the simulation fail?](simulation-mutations.md)
+- [Checking packs](checking-packs.md)
 - [Simulating the production code](simulation.md)
 - [Flaky in-process tests](flaky-tests.md)
 - [Flaky tests of real processes](flaky-process-tests.md)
@@ -161,217 +186,228 @@ The first line of an entry says whether its decision is current, superseded or r
 
 ## Bugs
 
-- [A backup deleted a renamed object of the next run](backup-deleted-object-of-next-run.md)
-- [A bad sector or read-only flash made a change of `flash` fail for ever](flash-change-with-damage.md)
-- [A change that a slow upload absorbed left no start time](absorbed-change-left-no-start-time.md)
-- [A completion got 412 because of its own object](completion-failed-its-own-condition.md)
-- [A completion without two servers rewrites its upload](completion-reencodes-upload.md)
-- [A copy beside the switch restored the marker of a finished migration](migration-marker-returned.md)
-- [A copy onto its own key lacked redundancy](self-copy-lacks-redundancy.md)
-- [A copy that outlasted the switch replaced the applications' new objects](copy-outlasted-switch.md)
-- [A crash and the last audit lines](audit-lines-in-a-crash.md)
-- [A crash lost the audit lines of finished lifecycle deletions](lifecycle-lines-waited-for-page.md)
-- [A cut link hides a gateway's latest writes from a quota](quota-measured-disk-cut-off.md)
-- [A dead drive ended `disk copy`](dead-drive-ended-copy.md)
-- [A delayed abort discarded newer parts](delayed-abort.md)
-- [A delayed completion or tag change undid a newer change](delayed-completion-and-tags.md)
-- [A delayed request lowered the recorded lead of a client's clock](delayed-request-lowered-clock-lead.md)
-- [A deleted small object stays in the log](deleted-small-object-stays.md)
-- [A destroyed sector dropped the damage reports](destroyed-sector-dropped-damage-reports.md)
-- [A destroyed sector in the log's last group](destroyed-sector-in-last-group.md)
-- [A disk outage confirmed encryption although flash held plaintext](disk-outage-confirmed-encryption.md)
-- [A disk that was filled gradually beside a backlog on flash refused deletions](gradual-fill-beside-flash-backlog.md)
-- [A download that paused near its end was reset](paused-download-lost-its-end.md)
-- [A download whose first pin failed was unprotected](download-with-refused-pin.md)
-- [A drain did not wait for some virtual-host requests](drain-ignored-virtual-host-key.md)
-- [A drain did not wait for the end of a download](drain-ignored-unsent-responses.md)
-- [A failed `disk replace` discarded intact flash](failed-replace-discarded-flash.md)
-- [A failed disk delayed garbage collection](failed-disk-delayed-collection.md)
-- [A fatal error in Pebble blocked its caller](pebble-fatal-error.md)
-- [A format erased another program's files](format-erased-foreign-files.md)
+- [A backup deleted a renamed object of the next run](bugs/backup-deleted-object-of-next-run.md)
+- [A bad sector or read-only flash made a change of `flash` fail for ever](bugs/flash-change-with-damage.md)
+- [A change that a slow upload absorbed left no start time](bugs/absorbed-change-left-no-start-time.md)
+- [A completion got 412 because of its own object](bugs/completion-failed-its-own-condition.md)
+- [A completion without two servers rewrites its upload](bugs/completion-reencodes-upload.md)
+- [A copy beside the switch restored the marker of a finished migration](bugs/migration-marker-returned.md)
+- [A copy onto its own key lacked redundancy](bugs/self-copy-lacks-redundancy.md)
+- [A copy that outlasted the switch replaced the applications' new objects](bugs/copy-outlasted-switch.md)
+- [A crash and the last audit lines](bugs/audit-lines-in-a-crash.md)
+- [A crash lost the audit lines of finished lifecycle deletions](bugs/lifecycle-lines-waited-for-page.md)
+- [A cut link hides a gateway's latest writes from a quota](bugs/quota-measured-disk-cut-off.md)
+- [A dead drive ended `disk copy`](bugs/dead-drive-ended-copy.md)
+- [A delayed abort discarded newer parts](bugs/delayed-abort.md)
+- [A delayed completion or tag change undid a newer change](bugs/delayed-completion-and-tags.md)
+- [A delayed request lowered the recorded lead of a client's clock](bugs/delayed-request-lowered-clock-lead.md)
+- [A deleted small object stays in the log](bugs/deleted-small-object-stays.md)
+- [A destroyed sector dropped the damage reports](bugs/destroyed-sector-dropped-damage-reports.md)
+- [A destroyed sector in the log's last group](bugs/destroyed-sector-in-last-group.md)
+- [A disk outage confirmed encryption although flash held plaintext](bugs/disk-outage-confirmed-encryption.md)
+- [A disk that was filled gradually beside a backlog on flash refused deletions](bugs/gradual-fill-beside-flash-backlog.md)
+- [A download that paused near its end was reset](bugs/paused-download-lost-its-end.md)
+- [A download whose first pin failed was unprotected](bugs/download-with-refused-pin.md)
+- [A drain did not wait for some virtual-host requests](bugs/drain-ignored-virtual-host-key.md)
+- [A drain did not wait for the end of a download](bugs/drain-ignored-unsent-responses.md)
+- [A failed `disk replace` discarded intact flash](bugs/failed-replace-discarded-flash.md)
+- [A failed disk delayed garbage collection](bugs/failed-disk-delayed-collection.md)
+- [A fatal error in Pebble blocked its caller](bugs/pebble-fatal-error.md)
+- [A format erased another program's files](bugs/format-erased-foreign-files.md)
+- [A test assumed that compaction trims every cursor](bugs/cursor-outlasted-compaction.md)
 - [A deleted table counted twice as free space](bugs/deleted-table-counted-twice.md)
 - [A disk that an earlier release had filled could not start](bugs/no-space-to-start.md)
-- [A full disk spent the space that deletions need](full-disk-reserve.md)
-- [A full repair queue dropped the reports of corrupt inline shards](queue-overflow-dropped-inline-shards.md)
-- [A growth reported missing disks in a healthy set](growth-reports-missing-disks.md)
-- [A host called `server2` selected another server](host-named-like-a-server.md)
-- [A host that was added again could not be named](readded-host.md)
-- [A hung certificate file blocked a start](bug-hung-certificate.md)
-- [A hung disk blocked its server's other disks and its own replacement](hung-disk-locks.md)
-- [A hung disk stalled `disk copy`](hung-disk-stalled-copy.md)
-- [A hung sweep or rebuild blocked the replacement of its disk](hung-healing-blocked-replacement.md)
-- [A large backlog on flash kept an exhausted disk from voting](large-flash-backlog.md)
-- [A late write failed after 64 tickets that authorized nothing](late-write-never-got-a-ticket.md)
-- [A lifecycle pass across midnight delayed the next by a day](lifecycle-pass-across-midnight.md)
-- [A lifecycle scan skipped a page after an outage, and lost its position in a restart](lifecycle-scan-loses-work.md)
-- [A lifecycle scanner without a quorum was not replaced](cut-off-lifecycle-scanner.md)
-- [A long metadata name made an object unreadable through HAProxy](long-metadata-name-through-proxy.md)
-- [A new quota ignored running uploads](quota-set-during-upload.md)
-- [A parity above a quarter of the set broke three promises](high-parity.md)
-- [A part that got 404 was in the object](refused-part-in-object.md)
-- [A partly disconnected coordinator refused writes into an empty bucket](quota-cut-off-coordinator.md)
-- [A partly disconnected holder delayed writes by 5 s](partly-disconnected-holder.md)
-- [A pause of a gateway was taken for the lead of a client's clock](pause-taken-for-clock-lead.md)
-- [A paused abort or DeleteBucket discarded newer parts and uploads](paused-abort-and-bucket-deletion.md)
-- [A paused gateway committed an upload after its key's revocation](revoked-key-after-last-read.md)
-- [A paused gateway's uploads did not count toward a quota](quota-paused-gateway.md)
-- [A paused quota coordinator delayed writes by 1.9 s](quota-paused-coordinator.md)
-- [A peer with a lossy link was readmitted every few seconds](lossy-peer-readmitted.md)
-- [A power loss during recovery deleted the purge epoch](power-loss-during-recovery.md)
-- [A re-encoding truncated its extent](reencoding-truncates-extent.md)
-- [A rebuild never ended under steady writes](rebuild-under-writes.md)
-- [A rebuild omits the extents that only a download still reads](pinned-extents-are-not-rebuilt.md)
-- [A rebuild over a slow link discarded most of what it received](rebuild-over-slow-link.md)
-- [A rebuild over a slow link let leases expire](rebuild-expires-leases.md)
-- [A rebuild stalled on a link that delivered no whole request in time](rebuild-request-size.md)
-- [A rebuild without space and a move waited for each other](rebuild-and-move-waited-for-each-other.md)
-- [A removed quota returned from one server's disks](quota-returned-from-disk.md)
-- [A removed server kept the previous format version](removed-server-kept-format-version.md)
-- [A removed server of the old release kept serving after `finalize`](finalize-beside-old-removed-server.md)
-- [A replaced machine started with a disk that the copy had omitted](omitted-copy-kept-its-machine.md)
-- [A replaced machine with its successor's address kept running](replaced-machine-same-address.md)
-- [A replaced or restored disk failed uploads](rejoining-disk-fails-uploads.md)
-- [A replacement inherited the read slots of a hung disk](replacement-inherits-hung-reads.md)
-- [A reserve below one segment could not be regained](reserve-below-one-segment.md)
-- [A restart dropped a requested sweep](restart-dropped-requested-sweep.md)
-- [A restart suspended the quotas of a cluster that began at format version 1](quota-before-format-version.md)
-- [A restricted self-copy erased concurrent tags](bug-self-copy-tags.md)
-- [A resumed disk copy kept a corrupt shard](resumed-copy-kept-filled-sector.md)
-- [A resumed gateway failed its running uploads](resumed-gateway-uploads.md)
-- [A retired root key kept its lifecycle rules, and worked on a removed server](retired-root-key-leftovers.md)
-- [A retired root key worked until the second rolling restart](old-root-key-after-retire.md)
-- [A retired server granted writes beyond a new quota](quota-retired-servers.md)
-- [A retried completion applied twice](completion-receipts.md)
-- [A rollback disabled an access key](bug-rollback-policy.md)
-- [A rotation at format version 2 kept the data keys](rotation-kept-data-key.md)
-- [A running upload repaired nothing while two servers were down](upload-repair-beside-stopped-servers.md)
-- [A saturated gateway refused concurrent uploads as late](start-time-of-a-write.md)
-- [A second access key made the first key's writes fail](bug-write-limit.md)
-- [A second pause of a gateway failed its running uploads](second-pause-failed-uploads.md)
-- [A self-copy that changes the checksum of a hot key starved](hot-key-checksum-change.md)
-- [A self-copy with a date condition starved on a hot key](date-condition-starved-self-copy.md)
-- [A server that had missed a new quota enforced none during an outage](server-missed-new-quota.md)
-- [A server that started during an outage enforced no quota](quota-after-restart.md)
-- [A server took its own name for a bucket](bug-server-host-as-bucket.md)
-- [A set retired under running uploads](retirement-aborts-uploads.md)
-- [A shard that was stored again made the next power loss cost the purge epoch](stored-again-after-removal.md)
-- [A short pause of a gateway failed its slow small uploads](pause-failed-small-upload.md)
-- [A small upload that paused across a move was refused as late](small-upload-across-a-move.md)
-- [A store kept using its path after another disk was mounted there](mount-identity.md)
-- [A write gets 503 instead of 507 just as the disks fill](full-disk-status-code.md)
-- [A write that got 499 applied](bug-status-499.md)
-- [AES256 was reported for plaintext](aes256-for-plaintext.md)
-- [After the loss of flash, a repaired shard pointed to a hole](flash-loss-restored-freed-shard.md)
-- [An addition could not be canceled after its servers had stopped](addition-could-not-be-canceled.md)
-- [An assumed freeze backdated an upload](assumed-freeze-backdated-upload.md)
-- [An assumed freeze was taken for a wrong clock of the client](freeze-taken-for-clock-lead.md)
-- [An idle disk did not notice that its drive was gone](idle-removed-drive.md)
-- [An interrupted automatic format was never resumed](interrupted-format.md)
-- [An interrupted backup left a deleted key that MinIO does not list](interrupted-backup-kept-unlisted-key.md)
-- [An interrupted backup left a deleted object in the backup for good](interrupted-backup-kept-renamed-object.md)
-- [An interrupted backup started again](interrupted-backup.md)
-- [An interrupted completion became undecidable, and delayed moves](undecidable-completion.md)
-- [An interrupted finalization failed running uploads](interrupted-finalization.md)
-- [An object that is deleted in a running move kept counting](quota-during-move.md)
-- [An unfinished copy prevented a rebuild](unfinished-copy-prevented-rebuild.md)
-- [An unreadable object blocks a retirement](unreadable-object-blocks-retirement.md)
-- [Canceling an addition waited for another group](cancellation-waited-for-other-group.md)
-- [Commands chose a removed server in an outage, and failed](removed-server-selected-in-outage.md)
-- [Commands edited an outdated `cluster.yaml` and said to distribute it](outdated-config-edit.md)
-- [Commands gave up on a server after 300 ms](status-brief-pause.md)
-- [Concurrent `disk copy` commands deadlocked](concurrent-copies-deadlock.md)
-- [Concurrent listings exceeded the memory limit](concurrent-listings-exceeded-memory.md)
-- [Corrupt shards consumed the reserve of a full disk](corrupt-shards-on-full-disk.md)
-- [Declared and emptied disks together returned a set to service with stale data](declared-lost-beyond-parity.md)
-- [Delayed reports of full disks refused writes](delayed-report-of-full-disk.md)
-- [Downloads retained a transcoded original](downloads-retain-transcoded-original.md)
-- [During a move, a partly disconnected server delayed requests by 5 s](importer-without-source.md)
-- [Failed logins had no limit](bug-unlimited-logins.md)
-- [Failed rewrites accumulated in a set without a write quorum](failed-rewrites-accumulate.md)
-- [Finalizing an upgrade failed the uploads with AES256](finalize-failed-encrypted-uploads.md)
-- [Four additions did not wait for format version 4](ungated-format-additions.md)
-- [Four open bugs from the last checks](open-late-finds.md)
-- [Full flash was reported as full disks](full-flash-reported-as-full-disks.md)
-- [Garbage collection cut the download of a paused gateway](download-without-pin.md)
-- [Garbage collection made uploads of new keys late](rewrite-counts-as-deletion.md)
-- [HAProxy discarded the request after a refused upload](proxy-request-after-refused-upload.md)
-- [HAProxy ended a download that paused near its end](proxy-closed-paused-download.md)
-- [HAProxy held the requests of a server that stalled after a 503](proxy-held-requests-after-503.md)
-- [HAProxy held the requests of an unreachable server](proxy-held-requests-of-unreachable-server.md)
-- [Hung flash blocked its own replacement](hung-flash-blocked-replacement.md)
-- [Idle disks stayed listed as slow](idle-disks-listed-as-slow.md)
-- [Late writes applied although the server had the evidence](late-writes-with-evidence.md)
-- [ListParts omitted parts](list-parts-during-abort.md)
-- [Listings and audit lines altered keys](bug-altered-keys.md)
-- [Log garbage reached five times its limit](log-garbage-limit.md)
-- [Long transfers kept more than their key's share of the buffers](bug-long-transfers.md)
-- [Malformed requests destroyed data](bug-malformed-requests.md)
-- [Moves and transcoding filled disks](moves-and-transcoding-fill-disks.md)
-- [Moves and transcoding waited for a rebuild that did not exist](moves-wait-for-absent-rebuild.md)
-- [No test used the previous release](tests-of-the-previous-release.md)
-- [Omissions of the audit log](bug-audit-omissions.md)
-- [One cut link doubled a quota](quota-cut-link.md)
-- [One flipped bit made an idle disk rewrite its log indefinitely](endless-log-compaction.md)
-- [One key's listings delay another key's requests](listings-delay-other-key.md)
-- [One metadata name in MinIO stopped a migration](metadata-name-stopped-migration.md)
-- [One read error failed `disk copy`](read-error-failed-copy.md)
-- [Only the leaf certificate was checked](bug-certificate-chain.md)
-- [Permissions that outlasted their key](bug-revoked-keys.md)
-- [Pragma was stored as Cache-Control](bug-pragma-stored.md)
-- [Requests crossed the deletion of their bucket](requests-across-bucket-deletion.md)
-- [Requests that the drain timeout aborted had no audit line](drain-timeout-lost-audit-lines.md)
-- [Requests waited too long for a set without quorum](waits-without-quorum.md)
-- [Restarts and a timeout dropped the shards of slow uploads](restart-drops-open-shards.md)
-- [Restarts cut the download of a paused gateway](restarts-drop-retained-pins.md)
-- [Retries never took over an often interrupted completion](takeover-timeout-per-request.md)
-- [Revoked keys filled the key table](bug-revoked-ids.md)
-- [SIGTERM did not end a server with a full filesystem](shutdown-on-full-filesystem.md)
-- [Several clients with the same wrong clock refused each other's retries](clients-with-one-wrong-clock.md)
-- [Slow clients held shared capacity](bug-slow-clients.md)
-- [Slow uploads of new keys were refused as late](slow-upload-of-new-key.md)
-- [Small writes took the space of a running upload](quota-share-ignored-uploads.md)
-- [Stalls of a slow set made a second key fail the first key's writes](bug-write-limit-stalls.md)
-- [Successive disk replacements failed a running upload](replacements-failed-running-upload.md)
-- [Sustained writes of one access key failed another's GETs](bug-sustained-writes.md)
-- [Tag changes and self-copies of a hot key starved](hot-key-metadata-changes.md)
-- [The ETA of a returning disk was wrong](catch-up-eta-errors.md)
-- [The backup omitted, deleted or mixed objects and exited with 0](backup-lost-objects.md)
-- [The body cache returned another set's record](body-cache-mixes-sets.md)
-- [The builds of the mutations filled the disk in CI](mutation-builds-filled-disk.md)
-- [The checkers accepted wrong histories](checker-exemptions.md)
-- [The installation failed in root's home directory](default-config-in-private-directory.md)
-- [The inventory of MinIO altered the key `u/__XLDIR__`](inventory-altered-key.md)
-- [The manual contradicted itself, and the packages lacked the changelog](manual-contradictions.md)
-- [The migration omitted keys that MinIO does not list](migration-omitted-unlisted-keys.md)
-- [The migration printed "All objects are equal." after losing objects](migration-lost-objects.md)
-- [The segments on flash took the ballast of a full disk](flash-backlog-took-ballast.md)
-- [The set of an absent disk was guessed from its path](set-guessed-from-path.md)
-- [The shipped HAProxy cuts downloads after a pause of 1.5 s](proxy-cuts-paused-downloads.md)
-- [The sweep did not repair an inline shard that the page cache held intact](sweep-trusted-page-cache.md)
-- [The upgrade did not restart a set that a destroyed sector had stopped](upgrade-leaves-set-stopped.md)
-- [The uploads of a deleted bucket used its quota](quota-deleted-bucket.md)
-- [The wait behind wrong secrets counted as a clock error](login-wait-counted-as-clock-error.md)
-- [The way back to MinIO accepted an empty or stale inventory](stale-inventory-of-minio.md)
-- [The way back to MinIO kept a deleted object](return-to-minio-kept-unlisted-key.md)
-- [The write limit failed keys that did not cause the load](write-limit-fails-small-keys.md)
-- [Tolerated faults failed slow uploads](extent-attempts-of-slow-uploads.md)
-- [Two clients with wrong clocks displaced each other's refusals](skewed-clients-displaced-each-other.md)
-- [Two guarantees did not hold behind HAProxy](proxy-and-abandoned-writes.md)
-- [Two open bugs beside HAProxy and MinIO](open-proxy-and-minio-bugs.md)
-- [Two requests waited for one paused server](waits-for-a-paused-server.md)
-- [Two ways to delete against a policy](bug-ineffective-permissions.md)
-- [Uploads deadlocked on stripe memory](upload-memory-deadlock.md)
-- [Usage was read from a disk that had missed writes](usage-from-lagging-disk.md)
-- [Valid signatures were refused for a tab, and failed HEADs counted as traffic](blanks-in-signed-headers.md)
-- [Writes and headers that the shipped HAProxy lost](bug-proxy-headers.md)
-- [Writes that were delayed outside the server](late-writes-without-evidence.md)
-- [`can-stop` approved a server about which it knew nothing](can-stop-without-status.md)
-- [`can-stop` ignored a cut link between two other servers](can-stop-cut-link.md)
-- [`disk copy` discarded a disk that opened late](copy-discarded-late-disk.md)
-- [`disk replace` failed just after an added server's start](replace-before-layout.md)
-- [`secret retire` and `upgrade finalize` trusted the answering server](secret-commands-trusted-one-server.md)
-- [`status` omitted a cut link between two other servers](status-cut-link.md)
-- [partNumber returned another part](bug-part-number.md)
-- [s3fs left objects after a successful rm](bug-bulk-deletion-errors.md)
+- [A full disk spent the space that deletions need](bugs/full-disk-reserve.md)
+- [A full repair queue dropped the reports of corrupt inline shards](bugs/queue-overflow-dropped-inline-shards.md)
+- [A growth reported missing disks in a healthy set](bugs/growth-reports-missing-disks.md)
+- [A host called `server2` selected another server](bugs/host-named-like-a-server.md)
+- [A host that was added again could not be named](bugs/readded-host.md)
+- [A hung certificate file blocked a start](bugs/bug-hung-certificate.md)
+- [A hung disk blocked its server's other disks and its own replacement](bugs/hung-disk-locks.md)
+- [A hung disk stalled `disk copy`](bugs/hung-disk-stalled-copy.md)
+- [A hung sweep or rebuild blocked the replacement of its disk](bugs/hung-healing-blocked-replacement.md)
+- [A large backlog on flash kept an exhausted disk from voting](bugs/large-flash-backlog.md)
+- [A late write failed after 64 tickets that authorized nothing](bugs/late-write-never-got-a-ticket.md)
+- [A lifecycle pass across midnight delayed the next by a day](bugs/lifecycle-pass-across-midnight.md)
+- [A lifecycle scan skipped a page after an outage, and lost its position in a restart](bugs/lifecycle-scan-loses-work.md)
+- [A lifecycle scanner without a quorum was not replaced](bugs/cut-off-lifecycle-scanner.md)
+- [A long metadata name made an object unreadable through HAProxy](bugs/long-metadata-name-through-proxy.md)
+- [A new quota ignored running uploads](bugs/quota-set-during-upload.md)
+- [A parity above a quarter of the set broke three promises](bugs/high-parity.md)
+- [A part that got 404 was in the object](bugs/refused-part-in-object.md)
+- [A partly disconnected coordinator refused writes into an empty bucket](bugs/quota-cut-off-coordinator.md)
+- [A partly disconnected holder delayed writes by 5 s](bugs/partly-disconnected-holder.md)
+- [A pause of a gateway was taken for the lead of a client's clock](bugs/pause-taken-for-clock-lead.md)
+- [A paused abort or DeleteBucket discarded newer parts and uploads](bugs/paused-abort-and-bucket-deletion.md)
+- [A paused gateway committed an upload after its key's revocation](bugs/revoked-key-after-last-read.md)
+- [A paused gateway's uploads did not count toward a quota](bugs/quota-paused-gateway.md)
+- [A paused quota coordinator delayed writes by 1.9 s](bugs/quota-paused-coordinator.md)
+- [A peer with a lossy link was readmitted every few seconds](bugs/lossy-peer-readmitted.md)
+- [A power loss during recovery deleted the purge epoch](bugs/power-loss-during-recovery.md)
+- [A re-encoding truncated its extent](bugs/reencoding-truncates-extent.md)
+- [A rebuild never ended under steady writes](bugs/rebuild-under-writes.md)
+- [A rebuild omits the extents that only a download still reads](bugs/pinned-extents-are-not-rebuilt.md)
+- [A rebuild over a slow link discarded most of what it received](bugs/rebuild-over-slow-link.md)
+- [A rebuild over a slow link let leases expire](bugs/rebuild-expires-leases.md)
+- [A rebuild stalled on a link that delivered no whole request in time](bugs/rebuild-request-size.md)
+- [A rebuild without space and a move waited for each other](bugs/rebuild-and-move-waited-for-each-other.md)
+- [A removed quota returned from one server's disks](bugs/quota-returned-from-disk.md)
+- [A removed server kept the previous format version](bugs/removed-server-kept-format-version.md)
+- [A removed server of the old release kept serving after `finalize`](bugs/finalize-beside-old-removed-server.md)
+- [A replaced machine started with a disk that the copy had omitted](bugs/omitted-copy-kept-its-machine.md)
+- [A replaced machine with its successor's address kept running](bugs/replaced-machine-same-address.md)
+- [A replaced or restored disk failed uploads](bugs/rejoining-disk-fails-uploads.md)
+- [A replacement inherited the read slots of a hung disk](bugs/replacement-inherits-hung-reads.md)
+- [A reserve below one segment could not be regained](bugs/reserve-below-one-segment.md)
+- [A restart dropped a requested sweep](bugs/restart-dropped-requested-sweep.md)
+- [A restart suspended the quotas of a cluster that began at format version 1](bugs/quota-before-format-version.md)
+- [A restricted self-copy erased concurrent tags](bugs/bug-self-copy-tags.md)
+- [A resumed disk copy kept a corrupt shard](bugs/resumed-copy-kept-filled-sector.md)
+- [A resumed gateway failed its running uploads](bugs/resumed-gateway-uploads.md)
+- [A retired root key kept its lifecycle rules, and worked on a removed server](bugs/retired-root-key-leftovers.md)
+- [A retired root key worked until the second rolling restart](bugs/old-root-key-after-retire.md)
+- [A retired server granted writes beyond a new quota](bugs/quota-retired-servers.md)
+- [A retried completion applied twice](bugs/completion-receipts.md)
+- [A rollback disabled an access key](bugs/bug-rollback-policy.md)
+- [A rotation at format version 2 kept the data keys](bugs/rotation-kept-data-key.md)
+- [A running upload repaired nothing while two servers were down](bugs/upload-repair-beside-stopped-servers.md)
+- [A saturated gateway refused concurrent uploads as late](bugs/start-time-of-a-write.md)
+- [A second access key made the first key's writes fail](bugs/bug-write-limit.md)
+- [A second pause of a gateway failed its running uploads](bugs/second-pause-failed-uploads.md)
+- [A self-copy that changes the checksum of a hot key starved](bugs/hot-key-checksum-change.md)
+- [A self-copy with a date condition starved on a hot key](bugs/date-condition-starved-self-copy.md)
+- [A server that had missed a new quota enforced none during an outage](bugs/server-missed-new-quota.md)
+- [A server that started during an outage enforced no quota](bugs/quota-after-restart.md)
+- [A server took its own name for a bucket](bugs/bug-server-host-as-bucket.md)
+- [A set retired under running uploads](bugs/retirement-aborts-uploads.md)
+- [A shard that was stored again made the next power loss cost the purge epoch](bugs/stored-again-after-removal.md)
+- [A short pause of a gateway failed its slow small uploads](bugs/pause-failed-small-upload.md)
+- [A small upload that paused across a move was refused as late](bugs/small-upload-across-a-move.md)
+- [A store kept using its path after another disk was mounted there](bugs/mount-identity.md)
+- [A write gets 503 instead of 507 just as the disks fill](bugs/full-disk-status-code.md)
+- [A write that got 499 applied](bugs/bug-status-499.md)
+- [AES256 was reported for plaintext](bugs/aes256-for-plaintext.md)
+- [After the loss of flash, a repaired shard pointed to a hole](bugs/flash-loss-restored-freed-shard.md)
+- [An addition could not be canceled after its servers had stopped](bugs/addition-could-not-be-canceled.md)
+- [An assumed freeze backdated an upload](bugs/assumed-freeze-backdated-upload.md)
+- [An upload's creation time made a late completion newer](bugs/creation-time-made-completion-newer.md)
+- [Two late writes passed on times that proved nothing](bugs/late-writes-beside-unknown-times.md)
+- [A late write was compared with the clocks of another group](bugs/late-write-across-groups.md)
+- [A slow CreateBucket with object lock was too late for itself](bugs/creation-with-lock-was-late-for-itself.md)
+- [The simulation's checker timed out on a correct history](bugs/checker-search-of-long-writes.md)
+- [An assumed freeze was taken for a wrong clock of the client](bugs/freeze-taken-for-clock-lead.md)
+- [An idle disk did not notice that its drive was gone](bugs/idle-removed-drive.md)
+- [An interrupted automatic format was never resumed](bugs/interrupted-format.md)
+- [An interrupted backup left a deleted key that MinIO does not list](bugs/interrupted-backup-kept-unlisted-key.md)
+- [An interrupted backup left a deleted object in the backup for good](bugs/interrupted-backup-kept-renamed-object.md)
+- [An interrupted backup started again](bugs/interrupted-backup.md)
+- [An interrupted completion became undecidable, and delayed moves](bugs/undecidable-completion.md)
+- [An interrupted finalization failed running uploads](bugs/interrupted-finalization.md)
+- [An object that is deleted in a running move kept counting](bugs/quota-during-move.md)
+- [An unfinished copy prevented a rebuild](bugs/unfinished-copy-prevented-rebuild.md)
+- [An unreadable object blocks a retirement](bugs/unreadable-object-blocks-retirement.md)
+- [Canceling an addition waited for another group](bugs/cancellation-waited-for-other-group.md)
+- [Commands chose a removed server in an outage, and failed](bugs/removed-server-selected-in-outage.md)
+- [Commands edited an outdated `cluster.yaml` and said to distribute it](bugs/outdated-config-edit.md)
+- [Commands gave up on a server after 300 ms](bugs/status-brief-pause.md)
+- [Concurrent `disk copy` commands deadlocked](bugs/concurrent-copies-deadlock.md)
+- [Concurrent listings exceeded the memory limit](bugs/concurrent-listings-exceeded-memory.md)
+- [Corrupt shards consumed the reserve of a full disk](bugs/corrupt-shards-on-full-disk.md)
+- [Declared and emptied disks together returned a set to service with stale data](bugs/declared-lost-beyond-parity.md)
+- [Delayed reports of full disks refused writes](bugs/delayed-report-of-full-disk.md)
+- [Downloads retained a transcoded original](bugs/downloads-retain-transcoded-original.md)
+- [During a move, a partly disconnected server delayed requests by 5 s](bugs/importer-without-source.md)
+- [Failed logins had no limit](bugs/bug-unlimited-logins.md)
+- [Failed rewrites accumulated in a set without a write quorum](bugs/failed-rewrites-accumulate.md)
+- [Finalizing an upgrade failed the uploads with AES256](bugs/finalize-failed-encrypted-uploads.md)
+- [Four additions did not wait for format version 4](bugs/ungated-format-additions.md)
+- [Four open bugs from the last checks](bugs/open-late-finds.md)
+- [Full flash was reported as full disks](bugs/full-flash-reported-as-full-disks.md)
+- [Garbage collection cut the download of a paused gateway](bugs/download-without-pin.md)
+- [Garbage collection made uploads of new keys late](bugs/rewrite-counts-as-deletion.md)
+- [HAProxy discarded the request after a refused upload](bugs/proxy-request-after-refused-upload.md)
+- [HAProxy ended a download that paused near its end](bugs/proxy-closed-paused-download.md)
+- [HAProxy held the requests of a server that stalled after a 503](bugs/proxy-held-requests-after-503.md)
+- [HAProxy held the requests of an unreachable server](bugs/proxy-held-requests-of-unreachable-server.md)
+- [Hung flash blocked its own replacement](bugs/hung-flash-blocked-replacement.md)
+- [Idle disks stayed listed as slow](bugs/idle-disks-listed-as-slow.md)
+- [Late writes applied although the server had the evidence](bugs/late-writes-with-evidence.md)
+- [ListParts omitted parts](bugs/list-parts-during-abort.md)
+- [Listings and audit lines altered keys](bugs/bug-altered-keys.md)
+- [Log garbage reached five times its limit](bugs/log-garbage-limit.md)
+- [Long transfers kept more than their key's share of the buffers](bugs/bug-long-transfers.md)
+- [Malformed requests destroyed data](bugs/bug-malformed-requests.md)
+- [Moves and transcoding filled disks](bugs/moves-and-transcoding-fill-disks.md)
+- [Moves and transcoding waited for a rebuild that did not exist](bugs/moves-wait-for-absent-rebuild.md)
+- [No test used the previous release](bugs/tests-of-the-previous-release.md)
+- [Omissions of the audit log](bugs/bug-audit-omissions.md)
+- [One cut link doubled a quota](bugs/quota-cut-link.md)
+- [One flipped bit made an idle disk rewrite its log indefinitely](bugs/endless-log-compaction.md)
+- [One key's listings delay another key's requests](bugs/listings-delay-other-key.md)
+- [One metadata name in MinIO stopped a migration](bugs/metadata-name-stopped-migration.md)
+- [One read error failed `disk copy`](bugs/read-error-failed-copy.md)
+- [Only the leaf certificate was checked](bugs/bug-certificate-chain.md)
+- [Permissions that outlasted their key](bugs/bug-revoked-keys.md)
+- [Pragma was stored as Cache-Control](bugs/bug-pragma-stored.md)
+- [Requests crossed the deletion of their bucket](bugs/requests-across-bucket-deletion.md)
+- [Requests that the drain timeout aborted had no audit line](bugs/drain-timeout-lost-audit-lines.md)
+- [Requests waited too long for a set without quorum](bugs/waits-without-quorum.md)
+- [Restarts and a timeout dropped the shards of slow uploads](bugs/restart-drops-open-shards.md)
+- [Restarts cut the download of a paused gateway](bugs/restarts-drop-retained-pins.md)
+- [Retries never took over an often interrupted completion](bugs/takeover-timeout-per-request.md)
+- [Revoked keys filled the key table](bugs/bug-revoked-ids.md)
+- [SIGTERM did not end a server with a full filesystem](bugs/shutdown-on-full-filesystem.md)
+- [Several clients with the same wrong clock refused each other's retries](bugs/clients-with-one-wrong-clock.md)
+- [Slow clients held shared capacity](bugs/bug-slow-clients.md)
+- [Slow uploads of new keys were refused as late](bugs/slow-upload-of-new-key.md)
+- [Small writes took the space of a running upload](bugs/quota-share-ignored-uploads.md)
+- [Stalls of a slow set made a second key fail the first key's writes](bugs/bug-write-limit-stalls.md)
+- [Successive disk replacements failed a running upload](bugs/replacements-failed-running-upload.md)
+- [Sustained writes of one access key failed another's GETs](bugs/bug-sustained-writes.md)
+- [Tag changes and self-copies of a hot key starved](bugs/hot-key-metadata-changes.md)
+- [The ETA of a returning disk was wrong](bugs/catch-up-eta-errors.md)
+- [The backup omitted, deleted or mixed objects and exited with 0](bugs/backup-lost-objects.md)
+- [The body cache returned another set's record](bugs/body-cache-mixes-sets.md)
+- [The builds of the mutations filled the disk in CI](bugs/mutation-builds-filled-disk.md)
+- [The checkers accepted wrong histories](bugs/checker-exemptions.md)
+- [The installation failed in root's home directory](bugs/default-config-in-private-directory.md)
+- [The inventory of MinIO altered the key `u/__XLDIR__`](bugs/inventory-altered-key.md)
+- [The manual contradicted itself, and the packages lacked the changelog](bugs/manual-contradictions.md)
+- [The migration omitted keys that MinIO does not list](bugs/migration-omitted-unlisted-keys.md)
+- [The migration printed "All objects are equal." after losing objects](bugs/migration-lost-objects.md)
+- [The segments on flash took the ballast of a full disk](bugs/flash-backlog-took-ballast.md)
+- [The set of an absent disk was guessed from its path](bugs/set-guessed-from-path.md)
+- [The shipped HAProxy cuts downloads after a pause of 1.5 s](bugs/proxy-cuts-paused-downloads.md)
+- [The sweep did not repair an inline shard that the page cache held intact](bugs/sweep-trusted-page-cache.md)
+- [The upgrade did not restart a set that a destroyed sector had stopped](bugs/upgrade-leaves-set-stopped.md)
+- [The uploads of a deleted bucket used its quota](bugs/quota-deleted-bucket.md)
+- [The wait behind wrong secrets counted as a clock error](bugs/login-wait-counted-as-clock-error.md)
+- [The way back to MinIO accepted an empty or stale inventory](bugs/stale-inventory-of-minio.md)
+- [The way back to MinIO kept a deleted object](bugs/return-to-minio-kept-unlisted-key.md)
+- [The write limit failed keys that did not cause the load](bugs/write-limit-fails-small-keys.md)
+- [Tolerated faults failed slow uploads](bugs/extent-attempts-of-slow-uploads.md)
+- [Two clients with wrong clocks displaced each other's refusals](bugs/skewed-clients-displaced-each-other.md)
+- [Two guarantees did not hold behind HAProxy](bugs/proxy-and-abandoned-writes.md)
+- [Two open bugs beside HAProxy and MinIO](bugs/open-proxy-and-minio-bugs.md)
+- [Two requests waited for one paused server](bugs/waits-for-a-paused-server.md)
+- [Two ways to delete against a policy](bugs/bug-ineffective-permissions.md)
+- [Uploads deadlocked on stripe memory](bugs/upload-memory-deadlock.md)
+- [Usage was read from a disk that had missed writes](bugs/usage-from-lagging-disk.md)
+- [Valid signatures were refused for a tab, and failed HEADs counted as traffic](bugs/blanks-in-signed-headers.md)
+- [Writes and headers that the shipped HAProxy lost](bugs/bug-proxy-headers.md)
+- [Writes that were delayed outside the server](bugs/late-writes-without-evidence.md)
+- [`can-stop` approved a server about which it knew nothing](bugs/can-stop-without-status.md)
+- [`can-stop` ignored a cut link between two other servers](bugs/can-stop-cut-link.md)
+- [`disk copy` discarded a disk that opened late](bugs/copy-discarded-late-disk.md)
+- [`disk replace` failed just after an added server's start](bugs/replace-before-layout.md)
+- [`locate` skipped a server that had stuttered](bugs/locate-skipped-stuttering-server.md)
+- [`secret retire` and `upgrade finalize` trusted the answering server](bugs/secret-commands-trusted-one-server.md)
+- [`status` omitted a cut link between two other servers](bugs/status-cut-link.md)
+- [partNumber returned another part](bugs/bug-part-number.md)
+- [s3fs left objects after a successful rm](bugs/bug-bulk-deletion-errors.md)
 - [A PUT got 507 after the status had shown free space](bugs/full-report-outlasted-status.md)
 - [A client with a wrong clock was refused three times in the simulation](bugs/slow-refusal-of-skewed-client.md)
+- [The simulation damaged the identity file through a hard link](bugs/bit-rot-through-identity-link.md)
+- [A refused change of object lock had applied](bugs/refused-lock-change-applied.md)
+- [A sweep left the entries of a recent head](bugs/sweep-left-recent-entries.md)
+- [Moves of many versions kept the status at healing in the simulation](bugs/moves-of-rows-keep-status-at-healing.md)

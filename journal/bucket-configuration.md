@@ -42,7 +42,7 @@ The scan needs every set. A table per set would keep the watcher useful during a
 
 - Tags are in the bucket record. No request consults them, and Terraform reads them back at once.
 - The quota's limit was meant to move here, and did not. Its enforcer orders the servers' lists by their times, and keeps one through an outage. A list that is 750 ms
-  old, directly after the exact one that `bucket quota` causes, would restore the old limit for an interval. The limit can move once grants are stored in a record.
+  old, directly after the exact one that `bucket quota` causes, would restore the old limit for an interval. It has [moved since](bucket-policies.md#quotas).
 - A deletion by a lifecycle rule, and the permission to tag an object into such a rule, read the stored document.
 
 ## A wrong turn

@@ -1,6 +1,6 @@
 # Catching up with 50 million records
 
-Status: current.
+Status: current, except that the leading peer of a bulk copy [no longer reads its log](bulk-copy.md).
 
 ## Problem
 

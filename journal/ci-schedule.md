@@ -11,7 +11,7 @@ The figures of single steps come from six cores of a machine with a load average
 
 | Option | Result |
 |---|---|
-| One build for each mutation | About 85 CPU minutes of builds, and [69 GB of build cache](mutation-builds-filled-disk.md) |
+| One build for each mutation | About 85 CPU minutes of builds, and [69 GB of build cache](bugs/mutation-builds-filled-disk.md) |
 | The mutated body in a block behind `if` | Prototype. `:=` shadows parameters and named results there, which silently changes the mutation |
 | The mutated body in a function literal | Failed to compile one mutation: a parameter had the name of a type in the signature |
 | A mutated copy of the function, and a branch to it | Chosen. The 64 mutations that tests detect took 10 CPU minutes with their build, and the 44 that seeds detect took 30 |
@@ -55,6 +55,9 @@ The first whole run (75722707) shared its 32 cores with other builds and tests, 
 The long tail was `test/healing` with the race detector, which waited for `go test ./...` and then ran 8 tests at a time. Its virtual-time tests now start with the other idle steps, 16 at a time.
 The run also hung in `TestSimulation`: a goroutine waited for a mutex whose holder slept, which stops virtual time (`TestConcurrentRaisesWaitForSpace`).
 And it failed `TestRebuildOfExtentsDeliversFloorRate`, as did 9 of 26 repetitions: one more fsync had moved a disk's vote past a poll of its rebuilder. The vote now wakes the rebuilder.
+
+**The idle steps need the machine to themselves.** Beside other work, at a load of 300 on 32 cores, two seeds of slot moves reached their timeout of 600 s, and `TestExt4FullOfShards` one of 60 s.
+That test had taken 79 s to reach its wait. Outside the idle class, the whole test took 2.0 to 2.6 s in 24 runs with the race detector.
 
 ## Scenarios
 

@@ -1,6 +1,6 @@
 # A contended key above the inline limit
 
-Status: current.
+Status: current, but a hot key is now [stored inline](size-cliffs.md) up to 1 MiB. That entry also shows that the update rates here are twice too high.
 
 **Problem.** 300 clients update one manifest with GET and `If-Match`. At 129 KiB they achieved 4% of the updates that they did at 128 KiB. The disks wrote 139 MB for each,
 because every loser made its shards durable before the commit refused it. The garbage of such a key also grew without a bound.
@@ -48,4 +48,4 @@ Spreading a key's extents over all disks would need each of them to look up ever
 
 **The target of 2,000 is missed, and above about 800 overwrites a second the backlog still grows.** I had expected the larger bound on candidates to matter; at this rate it adds about a tenth, by calculation.
 The rate implies 120 ms for the two phases of a batch of 1,024. The throttle counts all of that as work, although it probably waits for other servers most of the time. That is not profiled.
-Pacing by disk time, which the other background scans need too, should remove this limit.
+[Pacing by disk time](disk-time-pacing.md#garbage) has since replaced that throttle.

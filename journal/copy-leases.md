@@ -4,7 +4,7 @@ Status: current. Commit 8726206 was released with the bug.
 
 **Problem.** A `switch` that outlasted a second one deleted the applications' new objects and printed "All objects are equal.". A `copy` that outlasted a second `copy` and the switch
 replaced new data and recreated deleted objects. A model's review found both by pausing a run. Each run read the migration's marker only at its start.
-[The previous fix](copy-outlasted-switch.md) had named the second case as a limit, and left it to a sentence in the manual. A paused `restore` and the last PUT of a `backup` had the same flaw.
+[The previous fix](bugs/copy-outlasted-switch.md) had named the second case as a limit, and left it to a sentence in the manual. A paused `restore` and the last PUT of a `backup` had the same flaw.
 
 | Option | Why not |
 |---|---|
@@ -26,7 +26,11 @@ A pause inside a body ends with the store's timeout: 60 s in Skerry, and 60.5 s 
 
 **Cost.** One GET for each worker every 5 s, about six requests for each run, and 95 s after a killed run or a write of unknown outcome.
 
-**Limits.** A proxy that keeps trickling an old body defeats the timeout. A run begins with its first answer from the destination: a `copy --overwrite` or `restore` that is paused before that equals one that starts later.
-Runs of the released script have no lease.
+**A second fence.** The lease had three gaps: a proxy that trickles an old body, a server whose clock is ahead when it confirms the lease, and the released script.
+The conditions that were rejected above as the only fence need neither a clock nor a timeout, so every write now has one too. It names the ETag that the run saw before it checked its lease.
+`copy` takes it from its listing and `switch` from its comparison; only `restore` pays a HEAD for each object. Skerry also answers a GET with the majority's time in `Date`, which closes the second gap there.
+A deadline for the end of the body would close the first, but would fail every honest upload that is slower than 200 KB/s. Nothing but the revocation of its key stops the released script.
+
+**Limits.** Through the first gap, or the second in MinIO, a write can still recreate a deleted key. Each has a scenario that is expected to fail. A run begins with its first answer from the destination: a `copy --overwrite` or `restore` that is paused before that equals one that starts later.
 
 **Tests.** `TestNoEarlierRunChangesTheDestinationAfterTheSwitch` delays nine kinds of request, in both directions, with shortened times. The scenarios of `overlaps` use the real ones.

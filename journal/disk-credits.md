@@ -1,6 +1,6 @@
 # Credits from the disks
 
-Status: current.
+Status: current. [Fewer seeks for uploads](upload-seeks.md) continues its sections on seeks and copies.
 
 ## Problem
 
@@ -133,7 +133,7 @@ A disk restricts its supply only while its own log is the bottleneck, so overwri
 | 4,000 PUTs/s of 64 KiB by a second key, in `test/load` | GET p99, ms | PUT p99, ms |
 |---|--:|--:|
 | For 0.5 s: [write limit](fair-queue.md); credits | Not recorded; 105 | 217 and 245; 200 |
-| For 5 s: [write limit](bug-sustained-writes.md); credits | 108 to 130; 103 | 202 to 222; 256 |
+| For 5 s: [write limit](bugs/bug-sustained-writes.md); credits | 108 to 130; 103 | 202 to 222; 256 |
 
 The gain is not the latency. Two light keys on another gateway than the heavy one now get their shares, where most of their PUTs were refused.
 The cost is that a lone key is limited too, and gets `SlowDown` if it keeps far more than 16 MiB in flight to a saturated set.
@@ -146,4 +146,4 @@ credit. That limits the rate, and adds no latency for an owner below its share.
 We did not start at the garbage limit. In the measured overload, garbage settled by itself at 1.8 times the live bytes, because emptier segments are cheaper to compact.
 Refusing writes there would cost availability to save space that is free. The debt starts at a tolerance that shrinks with the free space. Only tests of one disk cover it, and
 its bound for a small log is 68 segments, where the garbage limit is 4.
-DeleteObjects takes no credits, and can still outrun compaction on a full disk.
+DeleteObjects took no credits [until later](bulk-load.md#credits).

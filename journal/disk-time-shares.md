@@ -1,6 +1,6 @@
 # Sharing a hard disk by measured time
 
-Status: current.
+Status: current, except for [the length of a turn](disk-deadlines.md).
 
 ## Problem
 

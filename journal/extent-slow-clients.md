@@ -27,7 +27,7 @@ ones are copied.
 
 Pins ended with their 1 s lease, so a pause across an overwrite lost a download's data. Read pins now remain for 15 minutes. The cost is that the
 garbage of a gateway that never returns waits as long. A download that was paused within its first second and 4 MiB had no pin, to save
-each open-ended range two rounds. That [was a bug](download-without-pin.md).
+each open-ended range two rounds. That [was a bug](bugs/download-without-pin.md).
 
 ## Completion with a server down
 

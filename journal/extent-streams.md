@@ -1,6 +1,6 @@
 # Streams on hard disks, and one large file
 
-Status: current.
+Status: current, except that groups now have [eight parts](download-seeks.md).
 
 ## Problem
 

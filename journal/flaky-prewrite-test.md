@@ -6,7 +6,7 @@ Status: fixed. The test was wrong, not the product.
 scheduler. At 071869f it passed 100 of 100.
 
 **Cause.** The test requires that every commit overwrites durable zeros. Its log is three quarters padding, and since
-[the garbage limit](log-garbage-limit.md) also starts checkpoints, a round of compaction can fall among the checked commits. A trace of
+[the garbage limit](bugs/log-garbage-limit.md) also starts checkpoints, a round of compaction can fall among the checked commits. A trace of
 the writes showed one group of 28 KiB of copies that filled the 32 KiB segment before the next spare file existed. The following commit
 then appended to a new file. That is the design: a commit never waits for a spare file, and an append is as durable.
 

@@ -32,7 +32,7 @@ other disks were at 2: all its handshakes had preceded the peers' disks.
 
 Waiting for the disks before connecting would let one hung disk delay the server. A notification could be overtaken or dropped. Instead, a
 server that learns a higher version from a disk or a peer closes the connections whose handshake lacked it, before it raises its gate.
-Finalizing itself closes none, and [an announcement](interrupted-finalization.md) now avoids the closing where no order is needed.
+Finalizing itself closes none, and [an announcement](bugs/interrupted-finalization.md) now avoids the closing where no order is needed.
 
 ## What the tests can show
 

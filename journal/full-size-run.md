@@ -6,6 +6,7 @@ Every earlier figure had 100,000 short keys, a cached index and no monitoring. T
 suggested that the design does not hold, but none had all of them. So the measurement came first: `test/harddisk/full-size`.
 
 The question for separate machines was how the main job runs with 50 million records on each of 16 disks. One host cannot answer it, because the indexes alone take 260 GB.
+The later runs ask whether the index stays cached there, what a change of the scheduler gains beside real machines' delays, and what half of the memory costs.
 
 **Method.** 16 virtual machines with 8 AMD EPYC vCPUs and 32 GiB each run one server on one emulated `datasheet` disk, in a cgroup of 11.5 GB. Another sends `pipeline` at 1,111 requests/s.
 The machines share their hosts with other tenants, and differ in speed by up to a factor of 2. Their network is a tunnel with a round trip of 2 ms. **No physical disk was measured.**
@@ -121,9 +122,94 @@ The median machine computed on 1.3 of its 8 cores (90%: 1.8), of which the serve
   and the others 22, probably because those four serve all GETs of the replaced disk's keys.
 - *The index fits, but does not stay.* The server's resident memory grew from 1.9 to 3.3 GB as its caches filled, and pages of the log compete for the rest. One pass of the preloader
   had to read 0.1 to 0.9 GB again, and 1.7 GB after the comparison. In the record copy, index lookups took 12% of the mean disk, and 50% on the server that had been paused. A run of hours may be worse than these minutes.
+  (That cause was [a wrong guess](index-residency.md#the-wrong-guess).)
 
 **A tenth on one host** (95bcb5ed, 32 vCPUs that other tenants also used, one run) had 92 ms healthy, and 141 ms at 41 MB/s in the main job; 76 ms, and 158 at 52, without monitoring. It takes 5 minutes.
 Its servers grew to 1.2 GB in the fault, so index lookups took 6 to 9% of a disk. It is therefore somewhat harsher than the full count.
+
+## Where the time goes: commit 51f2e938, with the scheduler of e19d394a
+
+This is after [the scheduler's deadlines](disk-deadlines.md), [the marking of the index](index-residency.md), the new copy of records and the cheaper ingest. One run of `--repeats 3` on other such machines, with a new seed.
+No answer was wrong. **These machines were worse than the earlier ones:** a cached GET, which needs no disk, had a p99 of 77 to 101 ms instead of 26 to 40, and one machine lost about 4.5 of its 8 cores throughout.
+Up to 54 further machines of ours ran other tests during the comparisons. This run does not show what the changes gained. The last column does, but it has a tenth of the records.
+
+| Job | Measured | Limit | Target | | A tenth on one idle host |
+|---|--:|--:|--:|---|--:|
+| Healthy: worst p99 | 170 ms | 39 ms | | | |
+| **The main job: worst p99, at the rebuild's MB/s** | **201 at 34; 197 at 21; 178 at 34** | 65 at 60 | 100 at 60 | **Missed** | 92 to 100 at 59 to 69 |
+| The same without scrapes and console | 186 at 40; 217 at 36; 158 at 29 | | | | |
+| With them, over without | 1.08; 0.91; 1.13 | 1 | 1.1 | **Met in 2 of 3** | |
+| The main job with half of the index in memory | **438; 389; 344 ms, and 28; 9; 2 requests failed** | | 250, no failure | **Missed** | |
+| Index of a disk | 5.8 GB | | 6 GB | Met | 0.58 GB |
+| Restart of all servers until the first PUT | 46 s; 44 s | 28 s | 60 s | Met | 5 s |
+| The same after 60 s of tiny PUTs at 15,000/s | 49; 52; 52 s | 28 s | 60 s | Met, but in two of all five the last server needed 61 or 62 s | |
+| Comparing two equal indexes | 288; 249; 264 s | 1 minute | 5 minutes | Met | |
+| From a replacement until the disk votes, extrapolated from 110 s | **2.8 h, at 5,000 records/s,** after a first scan of about 115 s | 64 minutes | 2 h | **Missed** | |
+| The fault meanwhile | 213 ms at 1,300 records/s; 254 ms without monitoring | | | | |
+
+The six windows at a tenth had two [neighbouring settings](disk-deadlines.md#the-scheduler) of the scheduler, and not the final one.
+
+| Phase, seconds | Half of the machines | 90% | Last |
+|---|--:|--:|--:|
+| Seeding | 157 | 214 | 221 |
+| First restart: ready | 46 | 52 | 61 |
+| Restart after the PUTs, the slowest of three: ready | 53 | 56 | 62 |
+
+| Requests, ms: median; p99 | GET | HEAD | Range | PUT of a new key | GET of a manifest | GET and `If-Match` PUT |
+|---|--:|--:|--:|--:|--:|--:|
+| The main job's first window | 27; 145 | 14; 84 | 52; 150 | 82; 152 | 14; 91 | 84; 201 |
+
+| Mean disk, % of the time | Small reads | Commits | Extents | Index: lookups; sequential | Log: sequential reads; large writes | Idle |
+|---|--:|--:|--:|--:|--:|--:|
+| Healthy | 23 | 49 | 0 | 2; 2 | 7; 3 | 14 |
+| The main job's first window | 37 | 29 | 19 | 1; 0 | 0; 3 | 10 |
+| Its rebuilt disk | 19 | 32 | 21 | 0; 0 | 0; 2 | 25 |
+| The main job at a tenth | 36 | 22 | 37 | 0; 0 | 0; 0 | 4 |
+| Half of the index | 38 | 21 | 13 | **21**; 0 | 0; 1 | 6 |
+| The comparison | 33 | 42 | 0 | 5; 1 | 0; 3 | 13 |
+| The record copy | 31 | 37 | 0 | 11; 0 | 8; 0 | 11 |
+| **Slowest 1% of the main job's GETs, ms of 172** | 68 | 35 | 17 | 4; 2 | 0; 6 | **40** |
+| Of those at a tenth, ms of 110 | 48 | 23 | 34 | 0; 0 | 0; 0 | 4 |
+
+In that window the median machine computed on 1.3 of its 8 cores (90%: 1.6), of which the server had 0.6, and sent 31 MB/s (90%: 40). Other tenants took 1.1 cores of it, 2.9 at 90%, and 4.8 of the last.
+**The machines now wait, for their hosts and for each other.** The sources have time left, which further commits fill, and the rebuilt disk idles for a quarter to a third of the time.
+
+**Why the last ones were last.** The most starved machine, server 12, was the last in the first restart. The slowest operation is a cached GET and a PUT of a manifest. Its GET alone has a p99 of 91 ms, against about 12 ms
+for a HEAD on the idle host, so the excess is not on the disks.
+
+**What stands in the way.**
+
+- *The main job on these machines:* the delay of a starved machine reaches every request that it holds or forwards. A healthy set has 170 ms there. The rebuild has at most 96 MiB in flight, so 34 MB/s mean up to 3 s for a batch
+  through such machines. We did not time the batches, or try a larger window.
+- *80 ms on an idle host:* the [queue of small reads](disk-deadlines.md#what-stands-in-the-way-of-80-ms).
+- *Half of the index:* lookups take 21% of a disk, so small reads need 59% in all, and commits and healing are guaranteed 40%. By calculation the holder's own row accounts for 10%. The rest probably comes from
+  pages that the machines [reclaimed](index-residency.md#result), which was up to 0.8 of 2.9 GB. The failures are refusals by full queues. A run before the marking and the sweep's wait had 217 and 108 failures.
+- *The record copy* got 5% of a source's scheduled time. Reads of the index took another 8%: the machines had by then reclaimed 1.7 GB of the median one. The listing server used 1.2 cores and 3.3 GB.
+
+**What must keep holding.** One run of `test/harddisk/run` at 37d6666f on an idle host had 59 ms in `cold`, 65 ms in `bulk` and 145 ms in `burst`, without a failure. The limits are 60, 90 and 165.
+`cleanup` then crashed, probably on a wrong address in its script, which is now corrected. **Neither it nor `reboot` was measured.**
+
+### 48 machines, and the ingest on fast disks
+
+The same build ran on further machines of that kind, without the emulator. 48 servers of 12 disks got `pipeline` at 40,000/s from six more. One server was paused throughout, and no disk was rebuilt.
+Windows of 10 s alternated, without and with one scrape of all other servers at once.
+
+| Worst p99, ms | Without a scrape | With it | Ratio; the target is 1.1 |
+|---|--:|--:|--:|
+| Each pair | 242; 291; 238 | 209; 295; 217 | **0.86; 1.01; 0.91** |
+
+No request failed, and the scrapes took 0.3 to 0.6 s. Other tenants took 19% of the median machine, and 54% of the worst.
+
+**An earlier run of that build, on other machines, collapsed.** With windows of 20 s, the writes of manifests in 2 of the 36 sets had a p99 of 14 s from the first window on, with and without scrapes. 7,569 operations failed with 503 or
+timeouts, and no answer was wrong. Both sets were in one group, and the paused server was in another. We released those machines before we had read the report, so their logs are lost. A starved holder of the hottest keys was our guess. [A later run](waits-on-48-machines.md#two-causes-of-the-saturation-with-idle-cores) found causes.
+
+| 16 servers of one disk, 4,000 clients, objects of 64 to 96 bytes, 22 s | Each run | Target |
+|---|--:|--:|
+| PUTs a second | **26,300; 27,000; 29,100** | 40,000, **missed** |
+| Median; p99, ms | 47; 2,261 and 36; 3,506 and 41; 2,130 | |
+| Bytes written for a record that stores about 240 | 976, or 4.1 times | 4, **missed** |
+
+The machines were 12 to 56% idle, and the worst lost 23 to 55% to other tenants. The mean latency is over three times the median, so most clients were waiting in the tail, probably for that machine. Two PUTs failed.
 
 ## What each change gained
 

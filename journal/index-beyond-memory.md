@@ -33,6 +33,7 @@ Pebble cannot read "from cache only", and passes no context to its files.
 |---|---|
 | Fail every uncached read, and let each caller load the block and repeat | Not built. One forgotten caller, such as Pebble's own statistics, would take the disk offline |
 | Lock the goroutine to its thread, and keep a flag by thread ID | Not built. A system call for each lookup, and thread handoffs in the simulation |
+| Pass a context to the iterator | Not possible with Pebble 2.1.7. It reaches the object storage provider, whose local files drop it, and which `Open` constructs itself |
 | A read that is about to seek looks for a marker function on its stack | Chosen. It is unusual, but stateless, and if Pebble ever reads on another goroutine, the read merely seeks |
 
 In `TestReadsNeedNoSeeksWithHalfOfTheIndexInMemory`, 200 reads of 100 cold keys take 11 to 24 seeks, with one server stopped, and 256 without the refusals. Listing all 500 keys takes 2 to 15.
@@ -70,4 +71,4 @@ Sequential readers now use the class of maintenance. While the index is too larg
 | Read seeks per disk and second | 50 | 37 |
 
 The earlier run of 8726206 had 934 ms, so its own spread is large. The new commit also has other changes, and these were measured only together. This benchmark evicts the
-page cache, so it exercises the refusals but not the choice of ranges. Half of a full-size index in memory has not been measured.
+page cache, so it exercises the refusals but not the choice of ranges. At [full size](full-size-run.md), half of the index in memory gives 344 to 438 ms, with a few failures.

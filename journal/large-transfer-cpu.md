@@ -73,3 +73,26 @@ The published one-host figures were measured before the revert.
 - `pipeline` was 8% slower, although PUTs and GETs of 4 KiB were 25 and 30% faster. An earlier comparison at `73f0a86` gave 65,300 (63,800-66,200)
   against 65,900 (64,700-67,300) requests/s. The cause was not found. The two profiles have the same shape. In one pair of short runs, Skerry sent 5%
   more bytes to peers per request, wrote 24% more bytes and made 10% fewer syncs.
+
+## On separate machines
+
+The question that one host cannot answer: when clients and servers have their own processors, do transfers of 64 MiB reach 1.1 times MinIO's PUT rate and 1.3 times its GET rate?
+
+16 virtual machines of four cores each had four directories, and six more ran `skerry bench put` or `get --keys 96` with `--size 64MiB --clients 8` for 10 s. The systems alternated, and Skerry had the changes of [Fewer seeks for uploads](upload-seeks.md).
+**The machines lost 9 to 22% of their time to other tenants,** and their network is a tunnel that uses their own cores.
+
+| | Skerry | 8726206 | MinIO |
+|---|--:|--:|--:|
+| PUT, MiB/s | 1,555; 1,146; 1,478 | 1,171; 1,197; 1,376 | 1,421; 1,760; 1,766 |
+| Server CPU of a PUT, ms | 878; 969; 900 | 1,017; 1,011; 959 | 470; 445; 437 |
+| Mean; highest load of a machine, % | 70; 90 | 69; 90 | 57; 83 |
+| GET, MiB/s | 1,600; 1,683 | 1,370; 1,978; 1,414 | 1,619 |
+| Server CPU of a GET, ms | 438; 425 | 386; 344; 433 | 163 |
+| Mean; highest load, % | 52; 85 | 52; 87 | 36; 78 |
+
+**Both targets are missed:** the medians are 0.84 and 1.0 times MinIO's. Our timetable was too tight. It cut off some generators of four GET runs, which are omitted, and it stopped the servers 3 s after the PUTs' window,
+which is the likely cause of up to 12 timeouts in seven of the nine runs, of all three systems. No answer was wrong.
+
+The servers account for less than half of the machines' load, and the tunnel and the kernel for the rest. The busiest machine is near saturation, and every stream needs it.
+A new profile on one host has no large item to remove. A PUT spends 15% in MD5, 11% in the two ciphers, 9% in copies and 14% in thread switches; a GET 17% in the ciphers, 19% in copies and 16% in switches.
+Two of a GET's five copies in user space could go, for an estimated 4%. The others belong to `crypto/tls` and the transport's framing. No change was made for CPU time.

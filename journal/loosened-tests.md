@@ -14,7 +14,7 @@ Status: one bug is open.
 
 The first attempt at the last test compared a segment's name with the name of its encrypted file, and never found a sector in a shard.
 
-The review also found that [sustained writes of one access key failed another's GETs](bug-sustained-writes.md).
+The review also found that [sustained writes of one access key failed another's GETs](bugs/bug-sustained-writes.md).
 
 ## Deterministic forms beside the loosened ones
 
@@ -55,14 +55,14 @@ A third review ran these on four cores of a loaded machine.
 | Pre-writing excludes compaction | The released form passed 2,500 runs without the race detector, and failed 33 of 150 with it. | Not restored: [the design permits the failing order](flaky-prewrite-test.md), so only the scheduler prevents it. |
 | The floor test waits for 15 s | Without the wait, it measured 2,485 instead of 3,300 records/s. | Not restored: that form stays an expected failure. |
 | The memory test permits 100 attempts | Not run again | Not restored: the number of attempts depends on real time. |
-| `select_interrupted` of `retries-never-take-over-interrupted-completion` accepts every open upload, also one whose completion never began | It had recognized a takeover by its wait of 2 s. That wait now counts from the upload's last change, and the restart alone took 3.5 s. | Not restored. The scenario still failed without [its fix](takeover-timeout-per-request.md), in one run with 3 of 41 uploads. The fix also has a Go test. |
+| `select_interrupted` of `retries-never-take-over-interrupted-completion` accepts every open upload, also one whose completion never began | It had recognized a takeover by its wait of 2 s. That wait now counts from the upload's last change, and the restart alone took 3.5 s. | Not restored. The scenario still failed without [its fix](bugs/takeover-timeout-per-request.md), in one run with 3 of 41 uploads. The fix also has a Go test. |
 
 ## Other changes that accept more
 
 | Change | Reason |
 |---|---|
 | A Go test instead of the simulation detects the mutations `fencing`, `catch-up-before-voting`, `ticket-lifetime`, `closed-scope`, `earliest-set-time` and `healing-of-exported-extents` | [They needed too many seeds](simulation-mutations.md). Nothing shows any more that the simulation finds them. |
-| `TestCompletionAndPartOverwriteNeverBothSucceed` also accepts one specific 503 for the part | [A part that was written must not get 404](refused-part-in-object.md). |
+| `TestCompletionAndPartOverwriteNeverBothSucceed` also accepts one specific 503 for the part | [A part that was written must not get 404](bugs/refused-part-in-object.md). |
 | `TestSwitchNoticesAKeyThatItsDeletionReveals` repeats the switch with a complete inventory | The switch now refuses an inventory that lacks a listed key, which `TestSwitchToMinIORequiresACurrentInventory` tests. |
 | `TestRequestListExpiresByTheTimeOfTheSet` and the transport's four tests of slow links are deleted | Their code was removed. `rebuild-expires-leases` is an expected failure again. |
 | A compatibility archive may have 1.25 MB instead of 0.5 MB | An encrypted archive does not compress. |

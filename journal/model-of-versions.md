@@ -1,6 +1,6 @@
 # A model of object versions
 
-Status: current as a design. The product has no versions yet. `test/versionmodel` is the model.
+Status: current, except for three rules that [the implementation](versions.md) has replaced. `test/versionmodel` is the model.
 
 **Problem.** A key's record is linearizable because one commit replaces all of it. A million versions do not fit into one record, and two records cannot be committed together.
 An earlier implementation, which was never released, kept one commit of a key in flight, and had 1.7 times the unversioned p99 on hard disks. So the design was modelled before any code.

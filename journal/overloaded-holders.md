@@ -1,6 +1,6 @@
 # Moving keys away from overloaded and stalled servers
 
-Status: current.
+Status: current. [A starved server](starved-server.md) adds its clients and the measurements of its peers.
 
 ## Problem
 

@@ -17,7 +17,7 @@ Status: current.
 | The hop over the health checks' port, for every version | Passed on 2.6.12 and 3.4.7, at the cost below |
 | **The same, except for the reads of 2.6.12** | Passes on 2.6.12, 3.0.11, 3.2.26 and 3.4.7. Any later 2.6 takes the hop, because the change was backported to 3.0, and may be further. |
 
-Removing `option idle-close-on-response` would also have fixed the reload, but [cuts paused downloads](proxy-closed-paused-download.md).
+Removing `option idle-close-on-response` would also have fixed the reload, but [cuts paused downloads](bugs/proxy-closed-paused-download.md).
 
 **Cost of the hop.** HAProxy 2.6.12's CPU time with TLS to the clients, on three cores shared with four servers and `skerry bench`, in three alternating runs of 4 s:
 

@@ -46,3 +46,90 @@ simulation setting, and compared the two CI scripts. It ran only the two experim
   is replaced, as the upgrade guide says. `TestOfflineDiskDoesNotHideThePlaintextOnItsFlash` still checks that no answer is wrong.
 
 After this review, the check of tag changes across a migration was restored. `delayed-tag-change-crosses-migration` now passes, and CI runs it.
+
+## A second review
+
+Another model found further gaps. A third, which wrote none of the product, closed them.
+
+| Gap | Now |
+|---|---|
+| `rollback-disables-access-key` used an action that commit 8726206 knows, so it could not fail. | It uses four actions and two patterns that are new. Two controls require that 8726206 refuses each, and that a finalized cluster accepts each. |
+| `rotation-at-format-2-keeps-data-key` migrated first. Its check was also vacuous: the first start after a migration adds a data key without any rotation. | It rotates with the old binary, beside old servers, before the migration, after it, and after finalizing. It requires the exact number of the data key. |
+| No test named `format.ErrNotFinalized`. | `TestGateRefusesAFeatureUntilItsVersionIsActive`, `TestFeatureOfAnUnfinalizedUpgradeIsAClientError` |
+| Nothing checked that the binary of 586ee3e refuses a newer disk. | `TestVersion1ReleaseRefusesMigratedAndFinalizedDisks`, in the CI step `rollback` |
+| Nothing tore a log of version 1. | `TestInterruptedWritesAtTheEndOfVersion1LogsLoseNothing` tears all eight logs of an archive in different ways. `TestDestroyedEndsOfVersion1LogsAreHealed` destroys acknowledged entries on `m` disks. Both use one crash image, where the old test used over 15. |
+| `FuzzDecodeVersion1Table` had no round trip. | The test has the old encoder, which must reproduce the fixed bytes. |
+| [Slow refusals of a skewed client](bugs/slow-refusal-of-skewed-client.md) had no expected-to-fail test. | `slow-refusals-exhaust-attempts-of-skewed-client` |
+| `write-at-start-of-move-leaves-set-without-tolerance` passed unexpectedly. | The bug is not fixed: the scenario depends on a race. In five runs each it occurred once with commit ce57f509, and once with commit 8726206. |
+
+## A third review
+
+A model that wrote none of the changes read the diff of every test, scenario, mutation, harness and CI file that lost a line from commit `ce57f509` to `4d2f3f32`.
+
+**A deleted test hid a late overwrite.** Commit `1f72fed9` took `HasEarlyStall` for a rule of access keys, and deleted it with three tests and a mutation.
+It also protected the promise on late writes. A gateway whose peers have all restarted cannot measure its freeze, and assumes 5 s. That was chosen to expire every
+waiting write, but an expired write may still replace a revision that is older than its estimated send time. After a freeze of 60 s, a deletion without a signing time,
+as of a presigned URL, removed a write from 30 s later. No seed had shown this. The rule, its tests and its mutation are restored.
+
+The rule was not enough. With reconnection delays of 0 to 8 s, the write still applied at 3 s: the freeze was then assumed during the read of the key, after the rule's check.
+A write that is not fresh now also fails if a freeze was assumed since its last 32 MiB began, checked after that read (`HasUnknownAge`, mutation `assumed-freeze`).
+`TestWriteFromBeforeAFreezeOfUnknownDurationIsRefused` fails in 20 of 20 runs without that check. The cost is a 503 for a long copy or upload whose gateway assumes a freeze.
+That refused the upload of the scenario `assumed-freeze-backdates-upload`, whose peers restart in the middle of its body. So the check now counts only a freeze that is assumed after the last read.
+Bytes that waited in the kernel through the freeze, and are read only after it was assumed, keep an estimated age, as in commit `8726206`.
+
+| Weaker | Change | Now |
+|---|---|---|
+| `kv/late_test.go`, `kv/overtaken_test.go`, `kv/sendtime/request_test.go`, `mutate/latewrites.go` | Deleted tests, a later "newer" write, and `MustBeFresh` | Restored. `TestWriteThatMeetsAFreezeNeedsANewAuthorization` expected success after a freeze of 6 s. It uses 3.5 s, where only the authorization decides. |
+| `test/history/request.go` | `NoSuchVersion`, and 405 with a delete marker, were permitted for any request | Only for one that names a version |
+| `extent/client/prefetch_test.go` | The range no longer reaches the end of its object | `TestWholeObjectOfFourPartsReadsEachHardDiskOnce` has the old case. |
+| `test/load/cleanup_test.go` | The status must name the cleaner only in an extra phase through one gateway, because the faster deletion fills no queue | Not restored. The limits of latency and rate are unchanged. |
+| `tablestore/knownbug_test.go` | `TestBatchesDoNotOutrunCompaction` replaces the expected failure, with a constant supply of credits and no log | Not restored. No test bounds a real log under DeleteObjects. |
+| `mutate/versions.go` | The new mutation `rows-before-tombstone` was dropped again, because only another bug had seemed to detect it | Not restored. No mutation shows that a head stays live until its last row is removed. |
+
+| As strict | Change |
+|---|---|
+| `.ci/run`, `.ci/steps.mk`, `scripts/simulate.sh` | More steps and packages |
+| `test/simulation` | Seeds below 3000000 keep their draws and their checker. Those with versions use `test/history/versions` instead of Porcupine. |
+| `mutate/{main,moves,mutations}.go` | Four mutations follow their code, with the same tests or schedules. |
+| `test/faults/{random,purge,resize}_test.go`, the rest of `test/history`, `test/clients` | Variants with versions, and more clients. The old runs are unchanged. |
+| `test/scenarios` | Two are stricter, and one expected failure became a regression test. Four new expected failures are new scenarios. |
+| `test/healing/catchupcost_test.go` | A low value for a new limit, so that a listing takes several windows |
+| `storage/container`, `shardstore`, `tablestore/logorder_test.go`, `maintenance/gc`, `kv/{catchup,forward,purge,record,voter}`, `object`, `object/access`, `api/{admission,sigv4}`, `server`, `testutil` | New signatures and new cases, with the same assertions |
+| `api/s3api`, `access/policy` | Examples of unsupported features were replaced by ones that still are. |
+| `storage/scheduler` | No test lost a line. |
+| `test/transfer`, `test/harddisk`, `scripts/bench-*.sh` | Measurements. The workloads of `bench-garbage.sh`, `stream` and `contended`, and two windows of `full-size`, changed, so their figures are not comparable with earlier ones. |
+
+## A fourth review
+
+A model that wrote none of the changes read the diff of every existing test, scenario, mutation and CI file from commit `6872dba8` to `7ff137b5`, commits `cf3d05e5` and `ffcda2c7`,
+and `test/movemodel` since `8726206`. It also read single commits, because the whole diff hides a test that was added and then relaxed. The first four rows are such tests.
+
+| Weaker | Change | Now |
+|---|---|---|
+| `TestDisksKeepUpWithAFaultAboveThePeakLoad` | `badfec59` raised the p99 limits from 170 and 400 ms to 260 and 500, lowered a rebuild rate from 27 to 22 MB/s, allowed 199 refusals instead of 0, and ran 15 s instead of 60. Its message does not say so. | Restored. 40 of 40 runs pass, 8 of 8 with the race detector, and 353 of 353 more at three times the peak. |
+| `TestFaultsNeverYieldAWrongBodyOrReuseAnOffset`, `TestChoicesFollowRandomDelays` | `61d15dc2` ran 4 seeds instead of 8, and `26b5ff51` 500 cases instead of 2,000. Neither message says so. | Restored. Both pass. |
+| `TestSlowLinksGiveNoKeyASecondHolder` | `90ffa44a` sent a fifth of the requests. | Restored. It passes. |
+| `TestPacksAndVersionsUnderFaults` | Since `da7b1ea6`, the erasure has no limit of a minute and bypasses the CLI, and the check of the shards is repeated until it passes. | Not restored: packing continues during that check. The history check and the final read are unchanged. |
+| `TestPackedMediumObjects` | `bb7d1807` dropped the limit of 1.3 seeks for objects above 2 MiB. | Not restored. The test runs only on request, and nothing bounds those seeks. |
+| `simulation/damage_test.go` | Bit rot spares `log/identity-*`, after seed 26 failed. That also spares temporary copies that are no links. | Accepted: damage of the identity needs an operator, and was never meant to be injected. |
+| `simulation/redundancy_test.go` | One audit skips a row whose slot left its set meanwhile. | Accepted: other records already had that exemption, through their new revision. The final audit still reads the row. |
+| `deleted-small-object-stays-on-disk` | It passes with `erasure_limit: 20s`. The assertion and its 60 s are unchanged. | Accepted as a test of that setting. With the default, the content still stays for up to 30 days. |
+| `test/transfer/load_test.go` | Clients avoid an overloaded gateway in every measurement. | The figures assume a balancer that follows the health check, and are not comparable with earlier ones. |
+| `.ci/steps.mk` | The new package `test/events` is left out of the race step. | No existing test is excluded. Its fault tests run only without the race detector. |
+
+| As strict | Change |
+|---|---|
+| `TestTrimmedCursorContinuesInLogOrder` (`cf3d05e5`, `1e245e50`) | The workload now establishes and asserts its precondition, a trimmed cursor. The other assertions are unchanged. |
+| `ffcda2c7` | It changes no test. |
+| `test/movemodel` | Renames. The shared scheduler has the same draws and constants. |
+| `cluster/{health,quorum}`, `extent/fetch`, `cli/bench`, `server/overload_test.go` | Delays replace flags, with the same assertions. `bf2beff4` deleted the test of the hard-disk limit, and `26b5ff51` restored it unchanged. One new test's delay follows that limit. |
+| The older tests of `storage/scheduler` | The same limits. Slowness is asserted as an exact delay. |
+| `test/load/burst_test.go` | Five times the load under the same limit |
+| The rest of `test/simulation`, `test/faults` and `test/history` | Old seeds keep their workloads. Two mutations follow their code. The checker of locks tries one more date that a default retention may really have. |
+| `api/s3api`, `access/policy` | Examples of unsupported features that are now supported were replaced or removed. |
+
+The model also read the code of erasure, packs and the body cache, and found no sequence that loses data or gives a wrong answer. Before format version 5 they write only the empty directory `body-cache`, which commit `8726206` ignores.
+One suspicion remains: `CollectGarbage` treats the shards of a key whose extent map it cannot read as referenced, so `skerry heal compact` could succeed without erasing them. Partitions of 20, 45 and 120 s did not cause that.
+
+**A test that had lost its mutation.** With the deeper read queue, `TestAbandonedReadsDoNotDelayTheRecovery` passed without cancellation, and CI reported `load-cancellation` as missed. It now sends five times the abandoned reads
+under the same limit. The recovery's p99 is then 45 to 53 ms, and 455 to 543 ms without cancellation, in five runs each.

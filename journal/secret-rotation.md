@@ -33,4 +33,4 @@ On four real processes, with clients that never retry, the first runs of the pro
 
 ## Not done
 
-Secrets are not reloaded while a server runs, so a leaked root key stays valid until `secret retire` [revokes it](old-root-key-after-retire.md). That change also reversed the choice of the command line's key.
+Secrets are not reloaded while a server runs, so a leaked root key stays valid until `secret retire` [revokes it](bugs/old-root-key-after-retire.md). That change also reversed the choice of the command line's key.

@@ -181,6 +181,12 @@ groups:
         annotations:
           summary: 'Lifecycle scans fail, so expired objects remain.'
           description: 'Run `skerry status` for the buckets and causes.'
+      - alert: SkerryEventsDelayed
+        expr: max by (job) (skerry_event_backlog_age_seconds) > 300
+        labels: {severity: warning}
+        annotations:
+          summary: 'An event has waited for {{ $value | humanizeDuration }}, so pipelines start late.'
+          description: 'Run `skerry status` for the target and the cause.'
       - alert: SkerryAuditLinesDropped
         expr: increase(skerry_audit_dropped_lines_total[15m]) > 0
         labels: {severity: warning}

@@ -166,7 +166,7 @@ def call_with_retries(function: Callable[Parameters, ReturnValue], *args: Parame
         except EXPECTED_ERRORS as error:
             status = get_http_status(error) or 500
             has_expired = status == 403 and "has expired" in str(error)  # See ExpiringSigner.
-            if type(error) is CopyError or (status < 500 and status != 412 and not has_expired):
+            if type(error) is CopyError or (status < 500 and not has_failed_condition(error) and not has_expired):
                 raise
             time.sleep(0.02 * 2**attempt)
     return function(*args, **kwargs)
@@ -194,7 +194,7 @@ def get_client(profile: str) -> S3Client:
         raise CopyError(f"the AWS profile {profile!r} has no endpoint_url")
     config = Config(retries={"mode": "standard", "max_attempts": 5}, read_timeout=300)
     client: S3Client = boto3.Session(botocore_session=session).client("s3", endpoint_url=endpoint, config=config)
-    for operation in "PutObject", "CreateMultipartUpload", "CompleteMultipartUpload":
+    for operation in "PutObject", "CreateMultipartUpload", "CompleteMultipartUpload", "DeleteObject":
         client.meta.events.register(f"provide-client-params.s3.{operation}", extract_headers)
         client.meta.events.register(f"before-call.s3.{operation}", insert_headers)
     client.meta.events.register("before-sign.s3.PutObject", omit_expect_of_empty_body)
@@ -227,6 +227,14 @@ class Bucket:
 
 def get_http_status(error: Exception) -> int | None:
     return error.response["ResponseMetadata"]["HTTPStatusCode"] if isinstance(error, ClientError) else None
+
+
+def has_failed_condition(error: Exception) -> bool:
+    """An upload with If-Match gets NoSuchKey if the object has been deleted."""
+    if not isinstance(error, ClientError):
+        return False
+    is_upload = error.operation_name in ("PutObject", "CompleteMultipartUpload")
+    return get_http_status(error) == 412 or (is_upload and error.response["Error"]["Code"] == "NoSuchKey")
 
 
 def create_bucket_if_absent(bucket: Bucket) -> None:
@@ -447,10 +455,15 @@ def open_object(bucket: Bucket, key: str, version_id: str | None = None) -> Iter
             download.body.close()
 
 
+@dataclass(frozen=True)
+class Upload:
+    etag: str
+    version_id: str  # empty if the response names none
+
+
 def upload_object(
     bucket: Bucket, key: str, parts: Iterator[bytes], headers: dict[str, str], tags: dict[str, str], condition: dict[str, str] | None = None
-) -> str:
-    """Returns the version ID, if the bucket has versioning."""
+) -> Upload:
 
     def compute_md5(part: bytes) -> str:
         return base64.b64encode(hashlib.md5(part, usedforsecurity=False).digest()).decode()
@@ -464,7 +477,7 @@ def upload_object(
     first_part = next(parts, b"")
     if len(first_part) < MIN_PART_BYTES:
         response = client.put_object(Bucket=bucket.name, Key=key, Body=first_part, ContentMD5=compute_md5(first_part), Metadata=headers | condition)
-        return response.get("VersionId", "")
+        return Upload(response["ETag"], response.get("VersionId", ""))
     upload_id = client.create_multipart_upload(Bucket=bucket.name, Key=key, Metadata=headers)["UploadId"]
     try:
         etags = {number: upload_part(number, part) for number, part in enumerate(itertools.chain([first_part], parts), 1)}
@@ -476,7 +489,7 @@ def upload_object(
             MultipartUpload={"Parts": [{"PartNumber": number, "ETag": etag} for number, etag in etags.items()]},
             Metadata=condition,
         )
-        return str(completion.get("VersionId", ""))
+        return Upload(str(completion["ETag"]), str(completion.get("VersionId", "")))
     except BaseException:
         with contextlib.suppress(*EXPECTED_ERRORS):
             client.abort_multipart_upload(Bucket=bucket.name, Key=key, UploadId=upload_id)
@@ -511,14 +524,28 @@ def compare_objects(expected: Download, actual: Download) -> bool:
     return all(expected_part == actual_part for expected_part, actual_part in zip(expected.read_parts(), actual.read_parts(), strict=True))
 
 
-def copy_and_read_back(original: Download, destination: Bucket, key: str) -> None:
+def build_condition(etag: str | None) -> dict[str, str]:
+    """Returns the header that restricts a write to the object with etag, or for None to an absent key."""
+    return {"If-Match": etag} if etag else {"If-None-Match": "*"}
+
+
+def fetch_condition(bucket: Bucket, key: str) -> dict[str, str]:
+    try:
+        return build_condition(bucket.client.head_object(Bucket=bucket.name, Key=key)["ETag"])
+    except ClientError as error:
+        if get_http_status(error) != 404:
+            raise
+        return build_condition(None)
+
+
+def copy_and_read_back(original: Download, destination: Bucket, key: str, condition: dict[str, str]) -> None:
     expected_digests: list[bytes] = []
 
     def record_digest(part: bytes) -> bytes:
         expected_digests.append(hashlib.sha256(part).digest())
         return part
 
-    upload_object(destination, key, map(record_digest, original.read_parts()), original.headers, original.tags)
+    upload_object(destination, key, map(record_digest, original.read_parts()), original.headers, original.tags, condition)
     with open_object(destination, key) as copy:
         if not copy:
             raise CopyError(f"{destination} lacks the object after its upload")
@@ -550,6 +577,7 @@ def read_texts(bucket: Bucket, keys: Iterable[str]) -> dict[str, str]:
 # No S3 condition keeps a delayed PUT from recreating a deleted key, and MinIO ignores the conditions of a DELETE. So each run that
 # changes a live bucket has a lease there, and signs its writes with the store's time at which it last saw that lease.
 # FENCE_SECONDS after another run has revoked the lease, none of those writes can apply, wherever the run or its requests are paused.
+# Each write of an object also has a condition on the state that the run saw before it checked its lease. That needs no clock and no timeout.
 
 
 @dataclass(frozen=True)
@@ -849,13 +877,15 @@ def back_up_object(source: Bucket, backup: Bucket, key: str, listed: ListedObjec
         record = Record(key, original.get_fingerprint(listed), headers=original.headers, tags=original.tags)
         headers, tags = (original.headers, original.tags) if has_metadata else ({}, {})
         try:
-            version_id = upload_object(backup, stored_key, original.read_parts(), headers, tags)
+            upload = upload_object(backup, stored_key, original.read_parts(), headers, tags)
         except ClientError as error:
             if not has_metadata or get_http_status(error) not in (400, 403, 501):
                 raise
             # The store has narrower limits for metadata or tags than Skerry. The restore takes them from the manifest.
             original.body.close()
             return back_up_object(source, backup, key, listed, has_metadata=False)
+    # Skerry sends the headers of a slow completion before its version exists.
+    version_id = upload.version_id or backup.client.head_object(Bucket=backup.name, Key=stored_key, IfMatch=upload.etag).get("VersionId", "")
     if version_id in ("", "null"):
         raise CopyError(f"{backup} stored the object without a version")
     return Result("copied", replace(record, version_id=version_id, stored_key="" if stored_key == key else stored_key))
@@ -986,7 +1016,7 @@ def replace_manifest(backup: Bucket, file: IO[bytes], initial_etag: str | None) 
             raise conflict_error
 
     try:
-        upload_object(backup, MANIFEST_KEY, read_parts(), {}, {}, {"If-Match": initial_etag} if initial_etag else {"If-None-Match": "*"})
+        upload_object(backup, MANIFEST_KEY, read_parts(), {}, {}, build_condition(initial_etag))
     except ClientError as error:
         if get_http_status(error) in (409, 412):
             raise conflict_error from error
@@ -995,10 +1025,22 @@ def replace_manifest(backup: Bucket, file: IO[bytes], initial_etag: str | None) 
         upload_object(backup, MANIFEST_KEY, read_parts(), {}, {})
 
 
+def warn_of_object_lock(job: Job) -> None:
+    # A store refuses the request if the bucket has no object lock, or the key may not know.
+    with contextlib.suppress(ClientError):
+        configuration = job.source.client.get_object_lock_configuration(Bucket=job.source.name).get("ObjectLockConfiguration", {})
+        if configuration.get("ObjectLockEnabled") == "Enabled":
+            print(
+                f"{job.source} has object lock. Retentions and legal holds are not copied; the copies get the default retention of {job.destination}, if any.",
+                file=sys.stderr,
+            )
+
+
 def run_backup(job: Job) -> None:
     """Copy the changes since the last run to a bucket with versioning, and write a manifest."""
     backup = job.destination
     job.source.client.head_bucket(Bucket=job.source.name)  # An unreadable source must fail before the backup changes.
+    warn_of_object_lock(job)
     create_bucket_if_absent(backup)
     if backup.client.get_bucket_versioning(Bucket=backup.name).get("Status") != "Enabled":
         backup.client.put_bucket_versioning(Bucket=backup.name, VersioningConfiguration={"Status": "Enabled"})
@@ -1026,7 +1068,7 @@ def restore_object(backup: Bucket, destination: Bucket, record: Record) -> Resul
             raise CopyError(f"{backup} no longer has version {record.version_id}")
         if record.headers is not None:
             stored.headers, stored.tags = record.headers, record.tags
-        copy_and_read_back(stored, destination, record.key)
+        copy_and_read_back(stored, destination, record.key, fetch_condition(destination, record.key))
     if record.has_failed:
         raise CopyError("the backup had failed to copy this object; the version of an earlier run was restored")
     return Result("restored")
@@ -1181,17 +1223,27 @@ def join_buckets(job: Job, evidence: Iterable[KeyEvidence] = ()) -> Iterator[tup
     return join_by_key(list_migrated_objects(job.source, job.prefix), list_migrated_objects(job.destination, job.prefix), iter(evidence))
 
 
-def copy_object(source: Bucket, destination: Bucket, key: str) -> Result:
-    with open_object(source, key) as original:
-        if not original:
-            return Result("deleted in the source")
-        upload_object(destination, key, original.read_parts(), original.headers, original.tags)
-    return Result("copied")
+def copy_object(source: Bucket, destination: Bucket, key: str, listed_copy: ListedObject | None) -> Result:
+    def copy_with_condition(condition: dict[str, str]) -> Result:
+        with open_object(source, key) as original:
+            if not original:
+                return Result("deleted in the source")
+            upload_object(destination, key, original.read_parts(), original.headers, original.tags, condition)
+        return Result("copied")
+
+    try:
+        return copy_with_condition(build_condition(listed_copy.etag if listed_copy else None))
+    except ClientError as error:
+        if not has_failed_condition(error):
+            raise
+    # An earlier attempt has applied, or MinIO's listing omits the key.
+    return copy_with_condition(fetch_condition(destination, key))
 
 
 def run_copy(job: Job) -> None:
     """Start or continue a migration: copy the objects that are missing or newer."""
     next(list_objects(job.source, job.prefix), None)  # An unreadable source must fail before the destination changes.
+    warn_of_object_lock(job)
     create_bucket_if_absent(job.destination)
     is_continuation = has_marker(job)
     with hold_lease(job.destination, "copy", job.prefix) as job.lease:
@@ -1205,7 +1257,7 @@ def run_copy(job: Job) -> None:
         delete_tokens(job)  # No inventory is current while this run adds keys, or after it is killed.
         try:
             job.run_tasks(
-                Task(key, functools.partial(copy_object, job.source, job.destination, key))
+                Task(key, functools.partial(copy_object, job.source, job.destination, key, copy))
                 for key, original, copy, _ in join_buckets(job)
                 if original and not (copy and copy.size == original.size and copy.modified > original.modified)
             )
@@ -1242,13 +1294,15 @@ def switch_object(source: Bucket, destination: Bucket, key: str, is_listed: bool
     with open_object(source, key) as original, open_object(destination, key) as copy:
         if original and copy and compare_objects(original, copy):
             return Result("equal")
+        condition = build_condition(copy.response["ETag"] if copy else None)
     with open_object(source, key) as original:
         if original:
-            copy_and_read_back(original, destination, key)
+            copy_and_read_back(original, destination, key, condition)
             return Result("copied")
     if is_listed:
         raise CopyError(f"{source} lists the object, but answers NoSuchKey")
-    destination.client.delete_object(Bucket=destination.name, Key=key)
+    delete_conditionally: Callable[..., object] = destination.client.delete_object  # with the parameter of extract_headers
+    delete_conditionally(Bucket=destination.name, Key=key, Metadata=condition)
     return Result("deleted")
 
 

@@ -12,7 +12,9 @@
 #   GENERATOR  binary that generates the load, if not the servers' own
 #   RATE       operations/s of the measurement "fixed-rate" (40000); the others are saturated
 #   FEATURES   default: encryption at rest; none: without it;
-#              all: also the audit log, a policy on the access key, a quota, lifecycle and CORS rules
+#              all: also the audit log, a policy on the access key, a quota, lifecycle and CORS rules;
+#              versioning: the default with a versioned bucket;
+#              events: the default with an event for every write, to a webhook on the port below BASE_PORT
 set -euo pipefail
 
 cluster=$(dirname "$0")/local-cluster.sh
@@ -21,10 +23,12 @@ name_pattern=${3:-.}
 base_port=${BASE_PORT:-9000}
 key_count=${KEYS:-100000}
 features=${FEATURES:-default}
+webhook_address=127.0.0.1:$((base_port - 1))
 
 run_measurement() {
   local name=$1
   shift
+  [[ $features != versioning ]] || set -- "$@" --versioning
   [[ $name =~ $name_pattern ]] || return 0
   SKERRY=${GENERATOR:-$directory/skerry} "$cluster" bench "$directory" "$@" \
     --warm-up 3s --duration "${DURATION:-30s}" --audit-keys 100 --json 2>"$directory/bench.log" |
@@ -37,6 +41,7 @@ run_measurement() {
     tail -n 5 "$directory/bench.log" >&2
     return 1
   }
+  [[ $features != events ]] || curl --silent --noproxy '*' "http://$webhook_address"
 }
 
 # Sends the document $2 to the benchmark's bucket, with the query string $1.
@@ -64,18 +69,32 @@ enable_bucket_features() {
     jq -r '@sh "SKERRY_ACCESS_KEY=\(.access_key) SKERRY_SECRET_KEY=\(.secret_key)"' >>"$directory/local-cluster.env"
 }
 
+enable_events() {
+  source "$directory/local-cluster.env"
+  go -C "$(dirname "$0")/.." build -o "$directory/sink" ./test/events/cmd/sink
+  "$directory/sink" "$webhook_address" &
+  sink_process=$!
+  trap 'kill "$sink_process"; "$cluster" stop "$directory"' EXIT
+  local arn
+  arn=$("$directory/skerry" target add --config "$directory/cluster.yaml" sink --webhook "http://$webhook_address")
+  put_bucket_document '' ''
+  put_bucket_document '?notification=' "<NotificationConfiguration><QueueConfiguration><Queue>$arn</Queue>
+    <Event>s3:ObjectCreated:*</Event><Event>s3:ObjectRemoved:*</Event></QueueConfiguration></NotificationConfiguration>"
+}
+
 case $features in
-default) ;;
+default | versioning | events) ;;
 none) export SKERRY_ENCRYPTION=false ;;
 all) export EXTRA_CONFIG="audit: {directory: '$directory/audit'}" ;;
 *)
-  echo "bench-one-host.sh: FEATURES=$features, expected default, none or all" >&2
+  echo "bench-one-host.sh: FEATURES=$features, expected default, none, all, versioning or events" >&2
   exit 2
   ;;
 esac
 "$cluster" start "$directory" "${2:-skerry}" "${SERVERS:-16}" "${DISKS:-4}" "$base_port" >/dev/null
 trap '"$cluster" stop "$directory"' EXIT
 [[ $features != all ]] || enable_bucket_features
+[[ $features != events ]] || enable_events
 
 run_measurement pipeline pipeline --clients 1000
 run_measurement fixed-rate pipeline --rate "${RATE:-40000}"

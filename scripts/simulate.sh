@@ -5,7 +5,7 @@
 #   simulate.sh replay SEED                   run one seed and keep its trace
 #   simulate.sh verify [COUNT=100] [FIRST=0]  run each seed twice and compare the trace hashes
 #   simulate.sh mutate [NAME...]              remove each safety rule, and require its Go test or a seed to fail
-#   simulate.sh mutate tests|seeds|moves      the same for the mutations that tests detect, that seeds detect, or of moves
+#   simulate.sh mutate GROUP                  the same for tests or seeds (the mutations that these detect), moves, versions or packs
 #   simulate.sh build                         only fill Go's build cache
 #
 # Environment:

@@ -32,16 +32,18 @@ type benchCommand struct {
 }
 
 type benchRunCommand struct {
-	Workload string `arg:"" help:"One of pipeline, put, get, get-popular, get-once, head, hot-key, counter, range, range-abandon, list, list-one, list-delimiter, bulk-delete, copy, multipart, download."`
+	Workload string `arg:"" help:"One of pipeline, put, get, get-popular, get-once, head, hot-key, counter, range, range-abandon, list, list-one, list-delimiter, bulk-delete, copy, multipart, download, assume-role."`
 
 	Config        string   `group:"Target" placeholder:"FILE" help:"Cluster configuration. Supplies the endpoints, credentials and erasure sets."`
 	Endpoint      []string `group:"Target" placeholder:"URL" help:"S3 URLs, with ranges such as http://node{0...47}:9000."`
 	AccessKey     string   `group:"Target" env:"SKERRY_ACCESS_KEY" help:"Access key; overrides --config."`
 	SecretKey     string   `group:"Target" env:"SKERRY_SECRET_KEY" help:"Secret key; overrides --config."`
+	SessionToken  string   `group:"Target" help:"Session token, if --access-key is temporary."`
 	Region        string   `group:"Target" help:"Signing region; by default that of --config, or us-east-1."`
 	CACertificate string   `group:"Target" placeholder:"FILE" help:"PEM certificates to trust in addition to the system's."`
 	Bucket        string   `group:"Target" default:"skerry-bench" help:"Bucket, which the load phase creates."`
 	Prefix        string   `group:"Target" default:"bench" help:"First component of every key."`
+	Versioning    bool     `group:"Target" help:"Enable the bucket's versioning in the load phase."`
 	SignPayload   bool     `group:"Target" help:"Sign the SHA-256 of each body instead of UNSIGNED-PAYLOAD."`
 
 	Phase           bench.Phase     `group:"Data" default:"all" enum:"all,load,run" help:"Write the data set (load), use an existing one (run), or both (all)."`
@@ -55,6 +57,7 @@ type benchRunCommand struct {
 	RangeSize       bench.Size      `group:"Data" default:"64KiB" help:"Bytes read by a range request."`
 	AuditKeys       int             `group:"Data" default:"20000" help:"Maximum number of created keys to read back after the run."`
 	Seed            uint64          `group:"Data" help:"Seed of key popularity and operation order; new for each run by default."`
+	ZipfExponent    float64         `group:"Data" placeholder:"FLOAT" help:"Skew of the popularity of the indexes in pipeline and get-popular; 0.99 by default."`
 	SeededObjects   int             `group:"Data" placeholder:"INT" help:"Use this many objects that test/harddisk has written to the disks, instead of loaded objects and files."`
 	DataSeed        uint64          `group:"Data" help:"Seed of those objects."`
 	OnlyDisk        string          `group:"Data" placeholder:"SERVER:PATH" help:"With --phase load and --config, write only the keys that have shards on this disk."`
@@ -79,14 +82,15 @@ type benchRunCommand struct {
 
 func (c *benchRunCommand) Run(ctx context.Context) (err error) {
 	options := bench.Options{
-		AccessKey: c.AccessKey, SecretKey: c.SecretKey, Bucket: c.Bucket, Prefix: c.Prefix, SignPayload: c.SignPayload,
-		Workload: c.Workload, Phase: c.Phase, Seed: c.Seed, KeyCount: c.Keys, Sizes: c.Size,
+		AccessKey: c.AccessKey, SecretKey: c.SecretKey, SessionToken: c.SessionToken, Bucket: c.Bucket, Prefix: c.Prefix, SignPayload: c.SignPayload,
+		EnablesVersioning: c.Versioning,
+		Workload:          c.Workload, Phase: c.Phase, Seed: c.Seed, KeyCount: c.Keys, Sizes: c.Size,
 		ManifestCount: c.Manifests, FileCount: c.Files, FileSize: c.FileSize,
 		PartSize: c.PartSize, PartConcurrency: int(c.PartConcurrency), RangeSize: c.RangeSize, AuditKeyCount: c.AuditKeys,
 		Rate: c.Rate, ClientCount: c.Clients, MaxInFlight: c.MaxInFlight, MaxOperations: c.MaxOperations,
 		WarmUp: c.WarmUp, Duration: c.Duration, AttemptCount: c.Attempts, Timeout: c.Timeout,
 		ProcessIndex: c.ProcessIndex, ProcessCount: c.ProcessCount, Windows: c.Window, ServerPIDs: c.ServerPID,
-		Seeded: seeded.Set{Count: c.SeededObjects, Seed: c.DataSeed},
+		Seeded: seeded.Set{Count: c.SeededObjects, Seed: c.DataSeed}, ZipfExponent: c.ZipfExponent,
 	}
 	if c.StartAt != 0 {
 		options.StartTime = time.Unix(c.StartAt, 0)

@@ -10,8 +10,9 @@ import (
 )
 
 type bucketCommand struct {
-	Usage bucketUsageCommand `cmd:"" help:"Show the objects, bytes and quota of each bucket."`
-	Quota bucketQuotaCommand `cmd:"" help:"Limit the bytes of a bucket."`
+	Usage   bucketUsageCommand   `cmd:"" help:"Show the objects, bytes and quota of each bucket."`
+	Quota   bucketQuotaCommand   `cmd:"" help:"Limit the bytes of a bucket."`
+	Restore bucketRestoreCommand `cmd:"" help:"Return a versioned bucket or prefix to an earlier time."`
 }
 
 type bucketUsageCommand struct {

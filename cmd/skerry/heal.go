@@ -20,6 +20,7 @@ type healCommand struct {
 	Status   healStatusCommand   `cmd:"" default:"withargs" help:"Show progress, rate, ETA and unrepairable objects (the default)."`
 	Throttle healThrottleCommand `cmd:"" help:"Bound the share of time spent healing, until the servers restart."`
 	Sweep    healSweepCommand    `cmd:"" help:"Verify and repair shards now."`
+	Compact  healCompactCommand  `cmd:"" help:"Erase the content of deleted and overwritten objects from the disks now."`
 }
 
 type healStatusCommand struct {

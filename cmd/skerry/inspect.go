@@ -86,14 +86,15 @@ func splitObjectPath(path string) (bucket, key string) {
 
 type locateCommand struct {
 	adminFlags
-	Object string `arg:"" name:"bucket/key" help:"The object."`
-	Verify bool   `help:"Read all shards of a large object and verify their checksums."`
+	Object    string `arg:"" name:"bucket/key" help:"The object."`
+	VersionID string `placeholder:"ID" help:"A version other than the current one."`
+	Verify    bool   `help:"Read all shards of a large object and verify their checksums."`
 }
 
 func (c *locateCommand) Run(ctx context.Context) error {
 	bucket, key := splitObjectPath(c.Object)
 	location, err := sendRequest(ctx, c.adminFlags, func(ctx context.Context, s *session) (admin.ObjectLocation, error) {
-		return s.LocateObject(ctx, admin.LocateRequest{Bucket: bucket, Key: key, Verify: c.Verify})
+		return s.LocateObject(ctx, admin.LocateRequest{Bucket: bucket, Key: key, VersionID: c.VersionID, Verify: c.Verify})
 	})
 	if err == nil {
 		err = printResult(c.adminFlags, location, report.FormatLocation)

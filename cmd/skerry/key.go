@@ -27,25 +27,32 @@ type keyCreateCommand struct {
 	ExpiresIn   *time.Duration `placeholder:"DURATION" help:"Lifetime of the key, such as 12h or 30d (default: unlimited)."`
 }
 
-func (c *keyCreateCommand) Run(ctx context.Context) error {
+func (c *keyCreateCommand) Run(ctx context.Context) (err error) {
 	request := admin.KeyRequest{Role: c.Role, Buckets: c.Bucket, Description: c.Description}
 	if c.ExpiresIn != nil {
 		request.Expires = time.Now().Add(*c.ExpiresIn)
 	}
 	if c.Policy != "" {
-		document, err := os.ReadFile(c.Policy)
-		if err != nil {
-			return fmt.Errorf("--policy: %w", err)
+		if request.Policy, err = readPolicyFile("--policy", c.Policy, policy.Parse); err != nil {
+			return err
 		}
-		parsed, err := policy.Parse(document)
-		if err != nil {
-			return fmt.Errorf("%s: %w", c.Policy, err)
-		}
-		request.Policy = parsed.Document()
 	}
 	return runRequest(ctx, c.adminFlags, report.FormatCreatedKey, func(ctx context.Context, s *session) (admin.Key, error) {
 		return s.CreateKey(ctx, request)
 	})
+}
+
+// readPolicyFile returns the compact form of the document that flag names.
+func readPolicyFile(flag, path string, parse func([]byte) (*policy.Policy, error)) ([]byte, error) {
+	document, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", flag, err)
+	}
+	parsed, err := parse(document)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return parsed.Document(), nil
 }
 
 type keyListCommand struct {

@@ -32,6 +32,8 @@ type commandLine struct {
 	Disk    diskCommand    `cmd:"" group:"Maintain:" help:"Replace, format or copy a disk, or declare it lost."`
 	Heal    healCommand    `cmd:"" group:"Maintain:" help:"Watch, throttle or start healing."`
 	Key     keyCommand     `cmd:"" group:"Maintain:" help:"Create, list and revoke access keys."`
+	Role    roleCommand    `cmd:"" group:"Maintain:" help:"Create, list and delete roles for temporary credentials."`
+	Target  targetCommand  `cmd:"" group:"Maintain:" help:"Add, list and remove the webhooks that receive events."`
 	Secret  secretCommand  `cmd:"" group:"Maintain:" help:"Rotate the root key, the cluster secret or the encryption key."`
 	Upgrade upgradeCommand `cmd:"" group:"Maintain:" help:"Show the versions of all servers, or finalize an upgrade."`
 

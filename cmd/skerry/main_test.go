@@ -207,6 +207,8 @@ func TestOperatorCommandsOverTLS(t *testing.T) {
 	runCommand(0, "locate s3://bucket/key", "none on any reachable disk")
 	runCommand(0, "heal throttle --min 0.5", "50% to 100%")
 	runCommand(0, "heal sweep --set 1", "4 disks")
+	runCommand(0, "heal compact bucket/key", `(?s)Compacting logs.*on 8 of 8 disks`)
+	runCommand(1, "heal compact /key", "names no bucket")
 
 	var key admin.Key
 	require.NoError(t, json.Unmarshal(runCommand(0, "key create --role read-only --json", "secret_key"), &key))

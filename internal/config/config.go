@@ -12,6 +12,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
 	"skerry/internal/maintenance/pace"
+	"skerry/internal/object/access/webidentity"
 )
 
 const minMemoryLimit = 8 << 20
@@ -31,6 +32,7 @@ type Config struct {
 	Memory   Memory
 	Heal     Heal
 	Audit    AuditSettings
+	Issuers  []webidentity.Issuer
 
 	// InitialFormatVersion is a lower bound of the cluster's active format version.
 	InitialFormatVersion format.Version
@@ -108,6 +110,9 @@ func (f *File) Resolve(baseDirectory string) (*Config, error) {
 		return nil, err
 	}
 	if c.Audit, err = f.Audit.resolve(baseDirectory); err != nil {
+		return nil, err
+	}
+	if c.Issuers, err = f.Identity.resolve(baseDirectory); err != nil {
 		return nil, err
 	}
 	if err := f.resolveSecrets(c); err != nil {

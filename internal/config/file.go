@@ -34,13 +34,14 @@ type File struct {
 	// RequireEncryption refuses disks that are not encrypted, and so makes SSE-S3 true.
 	RequireEncryption bool `yaml:"require_encryption,omitempty"`
 	// BindAddress overrides the IP address on which both ports listen.
-	BindAddress string  `yaml:"bind_address,omitempty"`
-	S3          S3      `yaml:"s3,omitempty"`
-	Memory      Memory  `yaml:"memory,omitempty"`
-	Heal        Heal    `yaml:"heal,omitempty"`
-	Audit       Audit   `yaml:"audit,omitempty"`
-	Layout      Layout  `yaml:"layout"`
-	Secrets     Secrets `yaml:"secrets"`
+	BindAddress string   `yaml:"bind_address,omitempty"`
+	S3          S3       `yaml:"s3,omitempty"`
+	Memory      Memory   `yaml:"memory,omitempty"`
+	Heal        Heal     `yaml:"heal,omitempty"`
+	Audit       Audit    `yaml:"audit,omitempty"`
+	Identity    Identity `yaml:"identity,omitempty"`
+	Layout      Layout   `yaml:"layout"`
+	Secrets     Secrets  `yaml:"secrets"`
 }
 
 // ServerGroup describes servers that differ only in their host.
@@ -90,6 +91,8 @@ type Heal struct {
 	GarbageGrace time.Duration `yaml:"garbage_grace,omitempty"`
 	UploadExpiry time.Duration `yaml:"upload_expiry,omitempty"`
 	TombstoneAge time.Duration `yaml:"tombstone_age,omitempty"`
+	ErasureLimit time.Duration `yaml:"erasure_limit,omitempty"`
+	PackAge      time.Duration `yaml:"pack_age,omitempty"`
 }
 
 // Layout describes the initial layout, from which all later ones derive. It must not change

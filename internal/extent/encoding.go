@@ -127,7 +127,7 @@ func readCoding(d *wire.Decoder) Coding {
 		return coding
 	}
 	coding.Set = d.Int(math.MaxInt32)
-	coding.UnitSize = BlockSize * d.Int(maxUnitSize/BlockSize)
+	coding.UnitSize = BlockSize * d.Int(MaxUnitSize/BlockSize)
 	coding.Members = diskset.ReadMask(d)
 	if coding.UnitSize == 0 {
 		d.Fail()

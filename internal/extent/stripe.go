@@ -14,7 +14,8 @@ const (
 	// 1.09 disks on average. See journal/extent-containers.md.
 	DefaultUnitSize  = 16 * BlockSize
 	version1UnitSize = 8 * BlockSize
-	maxUnitSize      = 64 * BlockSize
+	// MaxUnitSize bounds the shards of a pack. A unit above 4 MiB needs format.Version5.
+	MaxUnitSize = 256 * BlockSize
 )
 
 // CountRequiredShards returns how many shards of e must be durable for it to
@@ -24,6 +25,11 @@ func CountRequiredShards(geometry topology.Geometry, e Extent) int {
 		return e.DataShards + geometry.ParityCount
 	}
 	return max(geometry.WriteQuorum(), e.DataShards+geometry.ParityCount)
+}
+
+// HasExtraParity reports whether e takes more space than the widest code of its set would.
+func (e Extent) HasExtraParity(geometry topology.Geometry) bool {
+	return e.GetMembers(geometry.DiskCount).Count()*geometry.WriteQuorum() > geometry.DiskCount*e.DataShards
 }
 
 // DivideRoundingUp returns the ceiling of dividend/divisor.

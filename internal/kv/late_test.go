@@ -9,6 +9,7 @@ import (
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
+	"skerry/internal/kv/sendtime"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testnode"
 )
@@ -72,6 +73,36 @@ func TestWriteThatMeetsAFreezeAtItsStartIsRefusedWhateverItsKeyHolds(t *testing.
 		_, err := write.Write(t.Context(), key, record.Write{Delete: true})
 		require.ErrorIs(t, err, record.ErrTooLate)
 		requireText(t, c, key, "older")
+	})
+}
+
+// The upload that the request names was created under clocks that were an hour ahead.
+func TestCreationTimeAfterItsArrivalDoesNotMakeARequestNewer(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key := record.Key{Name: "Key"}
+		write := c.Nodes[0].Records.BeginWrite(t.Context(), client.WriteRules{Key: key, SentAfter: time.Now().Add(time.Hour)})
+		time.Sleep(6 * time.Second)
+		writeText(t, c.Nodes[1].Records, key, "newer")
+		_, err := write.Write(t.Context(), key, record.Write{Delete: true})
+		require.ErrorIs(t, err, record.ErrTooLate)
+		requireText(t, c, key, "newer")
+	})
+}
+
+// As before, but the request has waited in a proxy, so that only its signing time shows its age.
+func TestCreationTimeAfterItsArrivalDoesNotHideTheDelayOfAProxy(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key, signature := record.Key{Name: "Key"}, sendtime.Signature{Time: time.Now(), IsProxied: true}
+		time.Sleep(6 * time.Second)
+		writeText(t, c.Nodes[1].Records, key, "newer")
+		clock := c.Nodes[0].Transport.Clock().Stalls()
+		arrival := clock.BeginArrival(clock.Now())
+		arrival.Complete(0)
+		ctx := sendtime.WithRequest(t.Context(), sendtime.NewRequest(arrival, signature))
+		write := c.Nodes[0].Records.BeginWrite(ctx, client.WriteRules{Key: key, SentAfter: time.Now().Add(time.Hour)})
+		_, err := write.Write(t.Context(), key, record.Write{Delete: true})
+		require.ErrorIs(t, err, record.ErrTooLate)
+		requireText(t, c, key, "newer")
 	})
 }
 

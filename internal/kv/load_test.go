@@ -59,6 +59,30 @@ func TestWriteDoesNotWaitForTheBodyOfARead(t *testing.T) {
 	})
 }
 
+// With a new lock for each such load, the holder of a busy key would never have its body cached.
+func TestHolderKeepsItsLockIfItOverwritesTheRevisionOfALoad(t *testing.T) {
+	runWithSlowBodies(t, 200*time.Millisecond, func(t *testing.T, c *testnode.Cluster, keys []record.Key) {
+		key, holder := keys[0], c.Nodes[c.Nodes[0].Records.FindHolder(keys[0])].Records
+		_, err := holder.Write(t.Context(), key, record.Write{Condition: record.Condition{IfNoneMatch: "*"}})
+		require.ErrorIs(t, err, record.ErrPreconditionFailed, "takes the write lock without loading the body")
+		initial := holder.Stats()
+		// The second load starts when the first has ended, which is after the overwrite.
+		var reads sync.WaitGroup
+		for _, expected := range []string{"body", "newer"} {
+			reads.Go(func() {
+				value, err := holder.Get(t.Context(), key, true)
+				assert.NoError(t, err)
+				assert.Equal(t, expected, string(value.Data))
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		writeText(t, holder, key, "newer")
+		reads.Wait()
+		require.Equal(t, initial.AcquisitionCount, holder.Stats().AcquisitionCount)
+		require.Equal(t, initial.FailoverCount, holder.Stats().FailoverCount)
+	})
+}
+
 func TestDisksDropTheReadsOfDepartedClients(t *testing.T) {
 	runWithSlowBodies(t, 200*time.Millisecond, func(t *testing.T, c *testnode.Cluster, keys []record.Key) {
 		countReads := func() (readCount int) {

@@ -14,6 +14,7 @@ import (
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/replica"
 	"skerry/internal/kv/sendtime"
+	"skerry/internal/storage/bodycache"
 )
 
 const (
@@ -29,6 +30,8 @@ type Options struct {
 	Replicas  *replica.Registry
 	// CacheBytes bounds cached locks and data. The default is 512 MiB.
 	CacheBytes int64
+	// BodyCache is nil if the server has no flash.
+	BodyCache *bodycache.Cache
 	// ScanBytes is client.Options.ScanBytes.
 	ScanBytes int64
 	// TombstoneAge is the minimum age of a purged tombstone.
@@ -50,14 +53,15 @@ func NewStore(options Options) *Store {
 	clientCacheBytes := min(cacheBytes/8, maxClientCacheBytes)
 	stalls := options.Transport.Clock().Stalls()
 	refusals := sendtime.NewRefusals(options.Transport, stalls)
+	gateway := client.New(client.Options{
+		Sets: options.Replicas.Sets(), Clock: stalls, Refusals: refusals,
+		CacheBytes: clientCacheBytes, ScanBytes: options.ScanBytes, TombstoneAge: options.TombstoneAge,
+	})
 	return &Store{
-		Client: client.New(client.Options{
-			Sets: options.Replicas.Sets(), Clock: stalls, Refusals: refusals,
-			CacheBytes: clientCacheBytes, ScanBytes: options.ScanBytes, TombstoneAge: options.TombstoneAge,
-		}),
+		Client:   gateway,
 		Refusals: refusals,
 		Intents:  intent.NewRegistry(options.Transport),
-		Holder:   holder.New(options.Transport, options.Locks, options.Replicas, cacheBytes-clientCacheBytes),
+		Holder:   holder.New(options.Transport, options.Locks, options.Replicas, gateway, cacheBytes-clientCacheBytes, options.BodyCache),
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"skerry/internal/kv/client"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/internal/recordio"
@@ -21,8 +22,8 @@ import (
 // errChecksumChanges reports that a copy onto the source cannot keep the stored checksum.
 var errChecksumChanges = errors.New("copy changes the checksum algorithm")
 
-// CopyObject copies one version of the source. A copy onto the source replaces
-// only its metadata, moves no data and keeps the ETag.
+// CopyObject copies one version of the source. A copy onto the source's key replaces
+// only the metadata, moves no data and keeps the ETag.
 func (s *Store) CopyObject(ctx context.Context, request CopyRequest) (codec.Info, error) {
 	ctx = s.records.BeginRequest(ctx)
 	write := s.records.BeginWrite(ctx, s.buckets.NewWriteRules(request.Bucket, request.Key))
@@ -32,15 +33,20 @@ func (s *Store) CopyObject(ctx context.Context, request CopyRequest) (codec.Info
 	if !request.isOntoSource() {
 		return s.copyData(ctx, request, write.Watch)
 	}
-	mayPrecedeOverwrite := func(source codec.Info) bool { return s.mayPrecedeOverwrite(&request, source) }
+	update := objectUpdate{bucket: request.Bucket, key: request.Key, versionID: request.Source.VersionID, protection: request.Protection, modify: request.applyToSource}
+	if update.versionID == "" {
+		update.mayPrecedeOverwrite = func(source codec.Info) bool { return s.mayPrecedeOverwrite(&request, source) }
+	} else {
+		update.condition = request.Condition.Convert()
+	}
 	var info codec.Info
 	err := recordio.RetryOnConflict(ctx, func() (err error) {
-		info, err = s.updateObject(ctx, write, request.Bucket, request.Key, false, mayPrecedeOverwrite, request.applyToSource)
+		info, err = s.updateObject(ctx, write, update)
 		if !errors.Is(err, errChecksumChanges) {
 			return err
 		}
 		info, err = s.copyData(ctx, request, write.Watch)
-		if errors.Is(err, s3error.ErrPreconditionFailed) || errors.Is(err, s3error.ErrNoSuchKey) {
+		if update.versionID == "" && (errors.Is(err, s3error.ErrPreconditionFailed) || errors.Is(err, s3error.ErrNoSuchKey)) {
 			return recordio.ErrConflict // The next attempt evaluates the request against the new version.
 		}
 		return err
@@ -75,15 +81,16 @@ func (s *Store) copyData(ctx context.Context, request CopyRequest, watch *client
 	body.Algorithm = cmp.Or(request.Algorithm, source.Checksum.Algorithm)
 	put := PutRequest{
 		Bucket: request.Bucket, Key: request.Key, Body: body,
-		Metadata: request.mergeMetadata(source.Metadata), Condition: request.Condition,
+		Metadata: request.mergeMetadata(source.Metadata), Condition: request.Condition, Protection: request.Protection,
 	}
-	if request.isOntoSource() {
+	isAtomic := request.isOntoSource() && request.Source.VersionID == ""
+	if isAtomic {
 		// Reading and writing one key must be atomic, or the copy would undo a concurrent write.
 		put.Condition.ifRevision = source.revision
 	}
 	info, err := s.PutObject(ctx, put)
 	// A copy of several parts changes the ETag, on which the overwrite may have depended.
-	if errors.Is(err, record.ErrOverwritten) && info.ETag == source.ETag && s.mayPrecedeOverwrite(&request, source.Info) {
+	if isAtomic && errors.Is(err, record.ErrOverwritten) && info.ETag == source.ETag && s.mayPrecedeOverwrite(&request, source.Info) {
 		return info, nil
 	}
 	return info, err
@@ -101,7 +108,7 @@ func (s *Store) OpenCopySource(ctx context.Context, source CopySource, sourceRan
 }
 
 func (s *Store) getCopySource(ctx context.Context, source CopySource, sourceRange *Range) (Object, error) {
-	o, err := s.GetObject(ctx, GetRequest{Bucket: source.Bucket, Key: source.Key, Range: sourceRange, Condition: source.Condition})
+	o, err := s.GetObject(ctx, GetRequest{Bucket: source.Bucket, Key: source.Key, VersionID: source.VersionID, Range: sourceRange, Condition: source.Condition})
 	switch {
 	case errors.Is(err, s3error.ErrNotModified):
 		return o, s3error.ErrPreconditionFailed
@@ -119,13 +126,13 @@ func (s *Store) getCopySource(ctx context.Context, source CopySource, sourceRang
 // openBody returns the selected bytes as the Body of a write.
 func (o *Object) openBody(ctx context.Context) (body Body, closeBody func()) {
 	if o.store == nil {
-		return Body{Reader: bytes.NewReader(o.body[o.Offset:][:o.Length]), Size: o.Length}, func() {}
+		return Body{Reader: bytes.NewReader(o.body[o.Offset:][:o.Length]), Size: o.Length, SourceVersionID: o.VersionID}, func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	reader, writer := io.Pipe()
 	var group sync.WaitGroup
 	group.Go(func() { writer.CloseWithError(o.WriteBody(ctx, writer)) })
-	return Body{Reader: reader, Size: o.Length, knownMD5: o.findMD5()}, func() {
+	return Body{Reader: reader, Size: o.Length, knownMD5: o.findMD5(), SourceVersionID: o.VersionID}, func() {
 		cancel()
 		reader.Close()
 		group.Wait()
@@ -162,7 +169,10 @@ func (r *CopyRequest) mergeMetadata(source codec.Metadata) codec.Metadata {
 
 // checkConditions evaluates the conditions of a copy whose source and destination are both info.
 func (r *CopyRequest) checkConditions(info *codec.Info) error {
-	writeCondition := ReadCondition{IfMatch: r.Condition.IfMatch, IfNoneMatch: r.Condition.IfNoneMatch}
+	var writeCondition ReadCondition
+	if r.Source.VersionID == "" { // Otherwise the destination is the current version, and the commit checks it.
+		writeCondition = ReadCondition{IfMatch: r.Condition.IfMatch, IfNoneMatch: r.Condition.IfNoneMatch}
+	}
 	if r.Source.Condition.evaluate(info) != nil || writeCondition.evaluate(info) != nil {
 		return s3error.ErrPreconditionFailed
 	}
@@ -178,7 +188,7 @@ func (r *CopyRequest) applyToSource(info *codec.Info) error {
 		return err
 	}
 	switch {
-	case !r.ReplaceMetadata && !r.ReplaceTags && r.Algorithm == codec.ChecksumNone:
+	case !r.ReplaceMetadata && !r.ReplaceTags && r.Algorithm == codec.ChecksumNone && r.Source.VersionID == "" && r.Protection == protocol.Protection{}:
 		return fmt.Errorf("%w: a copy onto its source must replace the metadata, tags or checksum algorithm", s3error.ErrInvalidRequest)
 	case r.Algorithm != codec.ChecksumNone && r.Algorithm != info.Checksum.Algorithm:
 		return errChecksumChanges

@@ -14,3 +14,6 @@ func (o *Object) RepeatExtents(count int) error {
 	}
 	return err
 }
+
+// GetWriteCount returns the number of writes that the last page has attempted.
+func (p *LifecyclePass) GetWriteCount() int { return p.writeCount }

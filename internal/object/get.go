@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,9 @@ import (
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/clock"
+	"skerry/internal/extent"
 	extentclient "skerry/internal/extent/client"
+	"skerry/internal/format/errcode"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
@@ -35,9 +38,11 @@ type Object struct {
 	extentMap   codec.ExtentMap
 	bucket, key string
 	store       *Store // nil for an inline object
+	// encodedExtentMap is nil unless the gateway's cache may serve the object.
+	encodedExtentMap []byte
 }
 
-// GetObject reads an object's record. With ErrNotModified or ErrInvalidRange, the result's Info is valid.
+// GetObject reads an object's record. With ErrNotModified or ErrInvalidRange, and for a delete marker, the result's Info is valid.
 func (s *Store) GetObject(ctx context.Context, request GetRequest) (Object, error) {
 	if err := request.validate(); err != nil {
 		return Object{}, err
@@ -46,11 +51,12 @@ func (s *Store) GetObject(ctx context.Context, request GetRequest) (Object, erro
 	if prefetch != nil {
 		defer prefetch.cancel()
 	}
-	stored, err := s.getObject(ctx, request.Bucket, request.Key, true)
+	stored, err := s.getObject(ctx, request.Bucket, request.Key, request.VersionID, true)
 	if err != nil {
-		return Object{}, err
+		return Object{Info: stored.Info}, err
 	}
 	o, err := s.openObject(&stored, &request)
+	o.encodedExtentMap = stored.Content
 	if err == nil && prefetch != nil && prefetch.awaitData(&stored, &o) {
 		o.prefetch = prefetch
 	}
@@ -84,27 +90,37 @@ func (s *Store) HeadObject(ctx context.Context, request GetRequest) (Object, err
 	if err := request.validate(); err != nil {
 		return Object{}, err
 	}
-	stored, err := s.readObject(ctx, request.Bucket, request.Key, request.PartNumber != 0)
+	stored, err := s.readObject(ctx, request.Bucket, request.Key, request.VersionID, request.PartNumber != 0)
 	if errors.Is(err, record.ErrNotFound) {
-		err = s3error.ErrNoSuchKey
+		err = selectAbsenceError(request.VersionID)
 	}
 	if err != nil {
-		return Object{}, err
+		return Object{Info: stored.Info}, err
 	}
 	return selectBytes(&stored, &request)
 }
 
 // StatObject describes an object. Unlike HeadObject, it distinguishes ErrNoSuchBucket.
 func (s *Store) StatObject(ctx context.Context, bucket, key string) (codec.Info, error) {
-	stored, err := s.getObject(ctx, bucket, key, false)
+	return s.StatVersion(ctx, bucket, key, "")
+}
+
+// StatVersion is StatObject for one version.
+func (s *Store) StatVersion(ctx context.Context, bucket, key, versionID string) (codec.Info, error) {
+	stored, err := s.getObject(ctx, bucket, key, versionID, false)
 	return stored.Info, err
 }
 
 // GetObjectParts describes an object and, if a multipart upload created it, its parts.
 func (s *Store) GetObjectParts(ctx context.Context, bucket, key string) (codec.Info, []codec.Part, error) {
-	o, err := s.GetObject(ctx, GetRequest{Bucket: bucket, Key: key})
+	return s.GetVersionParts(ctx, bucket, key, "")
+}
+
+// GetVersionParts is GetObjectParts for one version.
+func (s *Store) GetVersionParts(ctx context.Context, bucket, key, versionID string) (codec.Info, []codec.Part, error) {
+	o, err := s.GetObject(ctx, GetRequest{Bucket: bucket, Key: key, VersionID: versionID})
 	if err != nil {
-		return codec.Info{}, nil, err
+		return o.Info, nil, err
 	}
 	parts := make([]codec.Part, o.PartCount)
 	for index := range parts {
@@ -124,18 +140,20 @@ func (o *Object) WriteBody(ctx context.Context, w io.Writer) error {
 		_, err := w.Write(o.body[o.Offset:][:o.Length])
 		return err
 	}
-	return o.writeExtents(ctx, w)
+	return o.writeThroughCache(ctx, w)
 }
 
 func (o *Object) writeExtents(ctx context.Context, w io.Writer) error {
 	extents := o.store.extents
 	initialSet := o.store.layout.Current().LocateInitialSet(o.bucket, o.key)
+	mayProbe := o.isOpenEnded
 	for offset, end := o.Offset, o.Offset+o.Length; offset < end; {
 		next, err := o.extentMap.FindSpan(offset, end-offset)
 		if err != nil {
 			return err
 		}
-		isProbe := offset == o.Offset && o.isOpenEnded
+		isProbe := mayProbe
+		mayProbe = false
 		if isProbe {
 			next.Length = extentclient.ChooseProbeLength(next.Extents, next.Offset, next.Length)
 		}
@@ -147,7 +165,11 @@ func (o *Object) writeExtents(ctx context.Context, w io.Writer) error {
 			defer release()
 		}
 		startTime := time.Now()
-		if err := extents.Read(ctx, initialSet, next.Extents, next.Offset, next.Length, w); err != nil {
+		err = extents.Read(ctx, initialSet, next.Extents, next.Offset, next.Length, w)
+		if isProbe && next.Length < o.Length && errors.Is(err, errcode.Overloaded) {
+			continue // A busy disk refuses small reads, but lets a download wait. Nothing has been written.
+		}
+		if err != nil {
 			return err
 		}
 		offset += next.Length
@@ -161,6 +183,9 @@ func (o *Object) writeExtents(ctx context.Context, w io.Writer) error {
 }
 
 func (o *Object) pinRange(ctx context.Context, initialSet int) (release func(), err error) {
+	if packed := o.extentMap.GetPackRange(); packed != nil {
+		return o.store.extents.ProtectDownload(ctx, initialSet, []extent.Extent{packed.Pack}, packed.Offset, packed.Length)
+	}
 	all, err := o.extentMap.ListExtents()
 	if err != nil {
 		return nil, err
@@ -168,28 +193,61 @@ func (o *Object) pinRange(ctx context.Context, initialSet int) (release func(), 
 	return o.store.extents.ProtectDownload(ctx, initialSet, all, o.Offset, o.Length)
 }
 
-// readObject returns record.ErrNotFound for an absent key.
-func (s *Store) readObject(ctx context.Context, bucket, key string, withData bool) (codec.ObjectRecord, error) {
-	if err := codec.ValidateObjectName(bucket, key); err != nil {
-		return codec.ObjectRecord{}, err
+// ReadVersion returns the record of one version. It fails with record.ErrNotFound for an absent one, and for a delete marker, which it returns too.
+func (s *Store) ReadVersion(ctx context.Context, bucket, key, versionID string, withData bool) (value record.Value, err error) {
+	id, err := parseVersionID(bucket, key, versionID)
+	if err != nil {
+		return value, err
 	}
 	recordKey := s.LocateObject(bucket, key)
-	var value record.Value
-	err := s.buckets.RunInScope(ctx, bucket, key, func() (err error) {
-		value, err = s.records.Get(ctx, recordKey, withData)
+	err = s.buckets.RunInScope(ctx, bucket, key, func() (err error) {
+		value, err = s.records.GetVersion(ctx, recordKey, id, withData)
 		return err
 	})
-	if err != nil {
-		return codec.ObjectRecord{}, err
+	return value, err
+}
+
+// parseVersionID also validates the name of the object.
+func parseVersionID(bucket, key, versionID string) (record.VersionID, error) {
+	id, isValid := record.ParseVersionID(versionID)
+	if !isValid {
+		return id, fmt.Errorf("%w: versionId=%.64q is not a version ID", s3error.ErrInvalidArgument, versionID)
 	}
-	return codec.DecodeObject(value)
+	return id, codec.ValidateObjectName(bucket, key)
+}
+
+// readObject returns record.ErrNotFound for an absent key or version.
+func (s *Store) readObject(ctx context.Context, bucket, key, versionID string, withData bool) (stored codec.ObjectRecord, err error) {
+	value, err := s.ReadVersion(ctx, bucket, key, versionID, withData)
+	if err != nil && !value.Version.IsDeleteMarker {
+		return stored, err
+	}
+	stored, err = codec.DecodeObject(value)
+	stored.VersionID = cmp.Or(stored.VersionID, versionID) // An unversioned object is the null version.
+	switch {
+	case !stored.IsDeleteMarker:
+		return stored, err
+	case versionID == "":
+		return stored, s3error.ErrNoSuchKey
+	}
+	return stored, s3error.ErrDeleteMarker
+}
+
+func selectAbsenceError(versionID string) error {
+	if versionID == "" {
+		return s3error.ErrNoSuchKey
+	}
+	return s3error.ErrNoSuchVersion
 }
 
 // getObject is readObject with S3 errors.
-func (s *Store) getObject(ctx context.Context, bucket, key string, withData bool) (codec.ObjectRecord, error) {
-	stored, err := s.readObject(ctx, bucket, key, withData)
+func (s *Store) getObject(ctx context.Context, bucket, key, versionID string, withData bool) (codec.ObjectRecord, error) {
+	stored, err := s.readObject(ctx, bucket, key, versionID, withData)
 	if err != nil {
 		err = s.buckets.TranslateObjectError(ctx, bucket, s.layout.Current().LocateSet(bucket, key), err)
+	}
+	if errors.Is(err, s3error.ErrNoSuchKey) {
+		err = selectAbsenceError(versionID)
 	}
 	return stored, err
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/md5"
 	"hash"
 	"io"
+	"runtime"
 	"sync"
 
 	"skerry/internal/object/codec"
@@ -88,6 +89,8 @@ func (r *hashingReader) fillWhileHashing(p []byte) (count int, err error) {
 		hashers.Go(func() {
 			for chunk := range queues[index] {
 				digest.Write(chunk)
+				// A hasher that is behind never blocks. Each would keep its processor for 10 ms, and small requests wait for all of them.
+				runtime.Gosched()
 			}
 		})
 	}

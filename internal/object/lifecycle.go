@@ -11,6 +11,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format/recordname"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
@@ -21,10 +22,14 @@ import (
 
 var errRulesChanged = errors.New("the lifecycle configuration has changed")
 
-// LifecycleDeletion is an object or upload that a rule has deleted.
+// LifecycleDeletion is an object, an upload or versions of one key that a rule has deleted.
 type LifecycleDeletion struct {
 	recordname.Name
 	RuleID string
+	// RemovedVersionIDs is set if the rule has removed versions.
+	RemovedVersionIDs []string
+	// MarkerVersionID is set if the deletion has added a delete marker.
+	MarkerVersionID string
 	// IsUncertain marks a deletion that has failed, but may have applied.
 	IsUncertain bool
 }
@@ -33,7 +38,7 @@ type LifecycleDeletion struct {
 // Any number of passes may run at once. One pass is not safe for concurrent use.
 type LifecyclePass struct {
 	// CheckAuthor, if set, must accept the access key that has stored the rules before each batch of deletions.
-	CheckAuthor func(ctx context.Context, accessKeyID string) error
+	CheckAuthor func(ctx context.Context, authorID, bucket string, rules *lifecycle.Configuration) error
 	// ObserveDeletion, if set, receives each deletion as soon as its write has ended. Calls may be concurrent.
 	ObserveDeletion func(LifecycleDeletion)
 
@@ -43,9 +48,28 @@ type LifecyclePass struct {
 	document []byte
 	rules    *lifecycle.Configuration
 	// scans holds the remaining name ranges. The first one is in progress.
-	scans []record.ScanRequest
+	scans []lifecycleScan
+	// partialKey is set while the pass is among the versions of one key. A resumed pass repeats that key.
+	partialKey versionCursor
+	// These describe the last page.
+	removedVersionCount, writeCount int
 	// isRetry is set if a deletion of the next page has failed already.
 	isRetry bool
+}
+
+type lifecycleScan struct {
+	record.ScanRequest
+	// isOfVersions means that Prefix and StartAt are keys instead of record names.
+	isOfVersions bool
+}
+
+// lifecyclePage has what a page of a scan has found, and the position after it.
+type lifecyclePage struct {
+	expired    []expiredEntry
+	decodeErr  error
+	isLast     bool
+	nextStart  string
+	partialKey versionCursor
 }
 
 // BeginLifecyclePass reads the rules of bucket. Without rules or without the bucket, the pass is done at once.
@@ -63,8 +87,13 @@ func (s *Store) BeginLifecyclePass(ctx context.Context, set int, bucket string) 
 	if err != nil {
 		return nil, fmt.Errorf("stored rules of bucket %q: %w", bucket, err)
 	}
+	// A position counts the remaining scans, so it stays valid when versioning adds these at the start.
+	if err := pass.addVersionScans(ctx); err != nil {
+		return nil, err
+	}
 	addScan := func(namePrefix string) {
-		pass.scans = append(pass.scans, record.ScanRequest{Sets: []int{set}, Prefix: namePrefix, Limit: codec.MaxPageEntries})
+		request := record.ScanRequest{Sets: []int{set}, Prefix: namePrefix, Limit: codec.MaxPageEntries, OmitsDeleteMarkers: true}
+		pass.scans = append(pass.scans, lifecycleScan{ScanRequest: request})
 	}
 	for _, prefix := range pass.rules.ListUploadPrefixes() {
 		addScan(recordname.FormatEscapedPrefix(recordname.KindUpload, bucket, prefix))
@@ -116,18 +145,25 @@ func (p *LifecyclePass) ExpirePage(ctx context.Context) (deleted []LifecycleDele
 	if err != nil {
 		return nil, err
 	}
-	entries, isTruncated, err := p.store.records.Scan(ctx, p.scans[0])
+	readPage := p.readRecordPage
+	if p.scans[0].isOfVersions {
+		readPage = p.readVersionPage
+	}
+	page, err := readPage(ctx, now)
 	if err != nil {
 		return nil, err
 	}
-	expired, firstErr := p.selectExpired(entries, now)
-	for batch := range slices.Chunk(expired, recordio.MaxConcurrency) {
+	firstErr, p.removedVersionCount, p.writeCount = page.decodeErr, 0, len(page.expired)
+	for batch := range slices.Chunk(page.expired, recordio.MaxConcurrency) {
 		deletions, err := p.deleteBatch(ctx, batch)
 		if errors.Is(err, errRulesChanged) {
 			p.scans = nil
 			return deleted, firstErr
 		}
 		deleted = append(deleted, deletions...)
+		for _, deletion := range deletions {
+			p.removedVersionCount += len(deletion.RemovedVersionIDs)
+		}
 		firstErr = cmp.Or(firstErr, err)
 		if err != nil && len(deletions) == 0 {
 			return deleted, firstErr // The rules could not be confirmed, so no later key could be deleted either.
@@ -138,30 +174,41 @@ func (p *LifecyclePass) ExpirePage(ctx context.Context) (deleted []LifecycleDele
 		}
 	}
 	p.isRetry = false
-	if isTruncated {
-		p.scans[0].StartAt = entries[len(entries)-1].Key.Name + "\x00"
-	} else {
+	p.scans[0].StartAt, p.partialKey = page.nextStart, page.partialKey
+	if page.isLast {
 		p.scans = p.scans[1:]
 	}
 	return deleted, firstErr
 }
 
-// expiredEntry is a scanned record that a rule deletes.
+// expiredEntry is a scanned record that a rule deletes, or of which it removes versions.
 type expiredEntry struct {
-	record.ScanEntry
-	ruleID string
+	key      record.Key
+	ruleID   string
+	revision revisioned.Revision
+	versions []record.Version
+	// isOnlyVersion means that versions has one delete marker, and the key no other version.
+	isOnlyVersion bool
 }
 
-func (p *LifecyclePass) selectExpired(entries []record.ScanEntry, now time.Time) (expired []expiredEntry, firstErr error) {
+// readRecordPage selects the current objects or the uploads that are due at now.
+func (p *LifecyclePass) readRecordPage(ctx context.Context, now time.Time) (page lifecyclePage, err error) {
+	entries, isTruncated, err := p.store.records.Scan(ctx, p.scans[0].ScanRequest)
+	if err != nil {
+		return page, err
+	}
 	for _, entry := range entries {
 		expiry, err := p.findExpiry(entry)
 		if err != nil {
-			firstErr = cmp.Or(firstErr, fmt.Errorf("record %q: %w", entry.Key.Name, err))
+			page.decodeErr = cmp.Or(page.decodeErr, fmt.Errorf("record %q: %w", entry.Key.Name, err))
 		} else if expiry.IsDue(now) {
-			expired = append(expired, expiredEntry{ScanEntry: entry, ruleID: expiry.RuleID})
+			page.expired = append(page.expired, expiredEntry{key: entry.Key, ruleID: expiry.RuleID, revision: entry.Value.Revision})
 		}
 	}
-	return expired, firstErr
+	if page.isLast = !isTruncated; isTruncated {
+		page.nextStart = entries[len(entries)-1].Key.Name + "\x00"
+	}
+	return page, nil
 }
 
 func (p *LifecyclePass) findExpiry(entry record.ScanEntry) (lifecycle.Expiry, error) {
@@ -184,7 +231,7 @@ func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []expiredEntry)
 	// that stalls after the read therefore cannot apply rules that were removed meanwhile.
 	clientWrites := make([]*client.ClientWrite, len(entries))
 	for index, entry := range entries {
-		clientWrites[index] = p.store.records.BeginWrite(ctx, client.WriteRules{Key: entry.Key, MustBeFresh: true})
+		clientWrites[index] = p.store.records.BeginWrite(ctx, client.WriteRules{Key: entry.key, MustBeFresh: true})
 	}
 	document, err := p.readDocument(ctx)
 	if err != nil {
@@ -194,18 +241,14 @@ func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []expiredEntry)
 		return nil, errRulesChanged
 	}
 	if author := lifecycle.FindAuthor(document); author != "" && p.CheckAuthor != nil {
-		if err := p.CheckAuthor(ctx, author); err != nil {
+		if err := p.CheckAuthor(ctx, author, p.bucket, p.rules); err != nil {
 			return nil, err
 		}
 	}
 	deletions := make([]LifecycleDeletion, len(entries))
 	results := recordio.RunConcurrently(len(entries), func(index int) error {
-		// The version, unlike the ETag, also changes with the tags and with an overwrite by equal content.
-		// ExpireUploads deletes the parts of a deleted upload.
-		write := record.Write{Delete: true, Condition: record.Condition{IfRevision: entries[index].Value.Revision}}
-		_, err := clientWrites[index].Write(ctx, entries[index].Key, write)
-		name, _ := recordname.Parse(entries[index].Key.Name)
-		deletions[index] = LifecycleDeletion{Name: name, RuleID: entries[index].ruleID, IsUncertain: err != nil}
+		var err error
+		deletions[index], err = p.deleteEntry(ctx, clientWrites[index], entries[index])
 		if p.ObserveDeletion != nil && !recordio.IsConditionFailure(err) {
 			p.ObserveDeletion(deletions[index])
 		}
@@ -218,4 +261,23 @@ func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []expiredEntry)
 		}
 	}
 	return deleted, err
+}
+
+func (p *LifecyclePass) deleteEntry(ctx context.Context, clientWrite *client.ClientWrite, entry expiredEntry) (deletion LifecycleDeletion, err error) {
+	deletion.RuleID = entry.ruleID
+	deletion.Name, _ = recordname.Parse(entry.key.Name)
+	// The revision, unlike the ETag, also changes with the tags and with an overwrite by equal content.
+	write := record.Write{Delete: true, Condition: record.Condition{IfRevision: entry.revision}}
+	switch {
+	case entry.versions != nil:
+		deletion.RemovedVersionIDs, err = p.removeExpiredVersions(ctx, clientWrite, deletion.Key, entry)
+	case deletion.Kind == recordname.KindObject:
+		var marker Deletion
+		marker, err = p.store.writeDeletion(ctx, clientWrite, p.bucket, deletion.Key, write)
+		deletion.MarkerVersionID = marker.VersionID
+	default: // ExpireUploads deletes the parts of a deleted upload.
+		_, err = clientWrite.Write(ctx, entry.key, write)
+	}
+	deletion.IsUncertain = err != nil
+	return deletion, err
 }

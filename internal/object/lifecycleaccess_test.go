@@ -12,6 +12,7 @@ import (
 	"skerry/internal/format/recordname"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
+	"skerry/internal/object/access/policy"
 	"skerry/internal/object/lifecycle"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/testobject"
@@ -75,5 +76,25 @@ func TestPassReportsADeletionBeforeItsPageEnds(t *testing.T) {
 		require.NoError(f, err)
 		require.EqualValues(f, len(deletions), observedCount.Load())
 		require.Less(f, deletedCountAtFirstReport.Load(), int64(len(deletions)))
+	})
+}
+
+func TestRulesStopWhileTheBucketPolicyDeniesTheirAuthor(t *testing.T) {
+	testobject.RunWithOptions(t, testnode.Options{ServerCount: 4}, func(f *testobject.Fixture) {
+		storePolicy := func(document string) {
+			encoded := (&policy.BucketAccess{Policy: policy.LoadBucketPolicy([]byte(document))}).Encode()
+			require.NoError(f, f.Writer.Buckets.UpdateAccess(f.Ctx, testobject.Bucket, func([]byte) ([]byte, error) { return encoded, nil }, func() {}))
+		}
+		author, err := f.Writer.Keys.CreateKey(f.Ctx, access.CreateRequest{Role: access.ReadWrite})
+		require.NoError(f, err)
+		f.PutObject("key", []byte("data"))
+		storePolicy(`{"Statement": {"Effect": "Deny", "Principal": "*", "Action": "s3:DeleteObject", "Resource": "arn:aws:s3:::genomes/k*"}}`)
+		setRules(f, lifecycle.AppendAuthor(formatRules("", expireAtOnce), author.ID))
+		time.Sleep(2 * time.Minute)
+		f.RequireContent("key", []byte("data"))
+
+		storePolicy("")
+		time.Sleep(5 * time.Minute)
+		f.RequireAbsent("key")
 	})
 }

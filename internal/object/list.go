@@ -17,6 +17,7 @@ func (s *Store) ListObjects(ctx context.Context, request ListRequest) (listing L
 	namePrefix := recordname.FormatObject(request.Bucket, "")
 	if codec.HasBucketSyntax(request.Bucket) && request.Limit > 0 {
 		scan := record.ScanRequest{Prefix: namePrefix + request.Prefix, Delimiter: request.Delimiter, Limit: min(request.Limit, codec.MaxPageEntries)}
+		scan.OmitsDeleteMarkers = true
 		scan.StartAt = namePrefix + request.After + "\x00"
 		// A common prefix is listed only if it sorts after the marker.
 		if commonPrefix, found := recordio.FindCommonPrefix(request.After, request.Prefix, request.Delimiter); found {

@@ -219,7 +219,7 @@ func TestDeleteObjects(t *testing.T) {
 		f.PutObject("retained", nil)
 		results, err := f.Writer.Objects.DeleteObjects(f.Ctx, testobject.Bucket, []object.DeleteEntry{
 			{Key: "deleted"}, {Key: "absent"}, {Key: "retained", Condition: object.Condition{IfMatch: "other"}},
-		}, func(ctx context.Context, _ int, step func(context.Context) error) error { return step(ctx) })
+		}, func(ctx context.Context, _, _ int, step func(context.Context) error) error { return step(ctx) })
 		require.NoError(f, err)
 		assert.Equal(f, []error{nil, nil, s3error.ErrPreconditionFailed}, results)
 		f.RequireAbsent("deleted")

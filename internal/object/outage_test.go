@@ -46,7 +46,7 @@ func TestDeleteObjectsWithoutQuorumWaitsOnce(t *testing.T) {
 		}
 		startTime := time.Now()
 		results, err := f.Writer.Objects.DeleteObjects(f.Ctx, testobject.Bucket, entries,
-			func(ctx context.Context, _ int, step func(context.Context) error) error { return step(ctx) })
+			func(ctx context.Context, _, _ int, step func(context.Context) error) error { return step(ctx) })
 		require.NoError(f, err)
 		require.Less(f, time.Since(startTime), maxOutageWait)
 		for _, result := range results {

@@ -21,7 +21,7 @@ type rangePrefetch struct {
 
 // startPrefetch returns nil unless request selects a small range of a cached extent map.
 func (s *Store) startPrefetch(ctx context.Context, request *GetRequest) *rangePrefetch {
-	if request.Range == nil {
+	if request.Range == nil || request.VersionID != "" {
 		return nil
 	}
 	key := s.LocateObject(request.Bucket, request.Key)

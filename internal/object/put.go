@@ -2,7 +2,6 @@ package object
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"skerry/internal/base/buffer"
@@ -12,7 +11,6 @@ import (
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
-	"skerry/internal/object/internal/recordio"
 	"skerry/internal/object/reference"
 	"skerry/internal/object/s3error"
 )
@@ -26,16 +24,21 @@ func (s *Store) PutObject(ctx context.Context, request PutRequest) (codec.Info, 
 		return codec.Info{}, err
 	}
 	target := reference.Target{
-		Bucket:    request.Bucket,
-		Key:       s.LocateObject(request.Bucket, request.Key),
-		Condition: request.Condition.Convert(),
+		Bucket:     request.Bucket,
+		Key:        s.LocateObject(request.Bucket, request.Key),
+		Condition:  request.Condition.Convert(),
+		Protection: request.Protection,
 	}
 	ctx = s.records.BeginRequest(ctx)
 	rules := s.buckets.NewWriteRules(request.Bucket, request.Key)
 	rules.Watch = request.Body.Watch
-	if request.Body.Size < 0 || request.Body.Size > MaxInlineBytes {
+	defer s.beginHotWrite(&request, target.Key.Name)()
+	if request.Body.Size < 0 || request.Body.Size > MaxInlineBytes && request.Body.admitInline == nil {
 		// Do not receive gigabytes for a bucket that does not exist.
 		identity, err := s.buckets.FindBucket(ctx, request.Bucket, target.Key.Set)
+		if err == nil {
+			err = s.buckets.AdmitProtection(ctx, request.Bucket, request.Key, request.Protection)
+		}
 		if err != nil {
 			return codec.Info{}, err
 		}
@@ -47,6 +50,7 @@ func (s *Store) PutObject(ctx context.Context, request PutRequest) (codec.Info, 
 	if err != nil {
 		return info, s.buckets.TranslateObjectError(ctx, request.Bucket, s.writer.LocateServingSet(target), err)
 	}
+	info.SourceVersionID = request.Body.SourceVersionID
 	return info, nil
 }
 
@@ -79,6 +83,9 @@ func (s *Store) storeBody(ctx context.Context, target reference.Target, body Bod
 	}
 	defer endWrite()
 	defer target.ClientWrite.Watch.Start(ctx)()
+	if body.admitInline != nil {
+		return s.storeHotBody(ctx, target, body, metadata, confirmQuota)
+	}
 	if body.Size > MaxInlineBytes {
 		// The body cannot be inline, and a slow upload would hold the head buffer to its end.
 		return s.storeExtents(ctx, target, newHashingReader(bodyReader{Body: body}, nil, false), metadata, confirmQuota)
@@ -138,50 +145,4 @@ func (s *Store) storeExtents(ctx context.Context, target reference.Target, reade
 		s.extents.Discard(target.Key.Set, extents)
 	}
 	return stored.Info, err
-}
-
-// updateObject applies modify to an object's record by compare-and-swap. Without keepModTime,
-// the result counts as a new upload, whose data must have full redundancy.
-// record.ErrOverwritten is a success if mayPrecedeOverwrite holds for the version that was read.
-func (s *Store) updateObject(ctx context.Context, write *client.ClientWrite, bucket, key string, keepModTime bool,
-	mayPrecedeOverwrite func(codec.Info) bool, modify func(*codec.Info) error,
-) (info codec.Info, err error) {
-	recommit := s.writer.BeginRecommit()
-	defer recommit.End()
-	err = recordio.RetryOnConflict(ctx, func() error {
-		stored, err := s.getObject(ctx, bucket, key, true)
-		if err != nil {
-			return err
-		}
-		original := stored.Info
-		if err := modify(&stored.Info); err != nil {
-			return err
-		}
-		target := reference.Target{Bucket: bucket, Key: s.LocateObject(bucket, key), ClientWrite: write, KeepModTime: keepModTime}
-		target.Condition.IfRevision = stored.Revision
-		if keepModTime {
-			stored.ModTime, err = s.writer.WriteObject(ctx, target, &stored, nil)
-		} else {
-			err = recommit.WriteObject(ctx, target, &stored)
-		}
-		if info = stored.Info; errors.Is(err, record.ErrOverwritten) && mayPrecedeOverwrite(original) {
-			return nil
-		}
-		return recordio.ConvertToConflict(err)
-	})
-	return info, err
-}
-
-// SetObjectTags replaces an object's tags and keeps its ETag and modification time.
-func (s *Store) SetObjectTags(ctx context.Context, bucket, key string, tags []codec.Pair) error {
-	if err := codec.ValidateTags(tags, codec.MaxObjectTagCount); err != nil {
-		return err
-	}
-	rules := s.buckets.NewWriteRules(bucket, key)
-	rules.ChangedAt = s.findUntimedChangeLimit(rules.Key.Set)
-	_, err := s.updateObject(ctx, s.records.BeginWrite(ctx, rules), bucket, key, true, func(codec.Info) bool { return true }, func(info *codec.Info) error {
-		info.Tags = tags
-		return nil
-	})
-	return err
 }

@@ -16,6 +16,7 @@ import (
 	"skerry/internal/kv/record"
 	"skerry/internal/object/bucket"
 	"skerry/internal/object/codec"
+	"skerry/internal/object/outbox"
 	"skerry/internal/object/reference"
 )
 
@@ -26,20 +27,25 @@ type Options struct {
 	Extents *extentclient.Client
 	Buckets *bucket.Catalog
 	Writer  *reference.Writer
+	Outbox  *outbox.Outbox
 	// InitialFormatVersion is the format version with which the cluster was created.
 	InitialFormatVersion format.Version
+	// CacheBytes bounds the cached prefixes of popular objects.
+	CacheBytes int64
 	// AdmitWrite returns an error if the quota of bucket has no room for size more bytes. They stay reserved until endWrite,
 	// unless confirmWrite fails.
 	AdmitWrite func(ctx context.Context, bucket string, size int64) (confirmWrite func(context.Context) error, endWrite func(), err error)
 }
 
-// Store executes the S3 operations on objects. It has no state and no background goroutines.
+// Store executes the S3 operations on objects. It has no background goroutines.
 type Store struct {
 	layout     *topology.Tracker
 	records    *kv.Store
 	extents    *extentclient.Client
 	buckets    *bucket.Catalog
 	writer     *reference.Writer
+	outbox     *outbox.Outbox
+	hot        *hotKeys
 	admitWrite func(ctx context.Context, bucket string, size int64) (confirmWrite func(context.Context) error, endWrite func(), err error)
 
 	initialFormatVersion format.Version
@@ -49,8 +55,8 @@ type Store struct {
 // NewStore returns a Store that is safe for concurrent use.
 func NewStore(options Options) *Store {
 	return &Store{
-		layout: options.Layout, records: options.Records, extents: options.Extents,
-		buckets: options.Buckets, writer: options.Writer, admitWrite: options.AdmitWrite,
+		layout: options.Layout, records: options.Records, extents: options.Extents, outbox: options.Outbox,
+		buckets: options.Buckets, writer: options.Writer, admitWrite: options.AdmitWrite, hot: newHotKeys(options.CacheBytes),
 		initialFormatVersion: options.InitialFormatVersion, createdAt: time.Now(),
 	}
 }

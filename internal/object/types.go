@@ -1,11 +1,13 @@
 package object
 
 import (
+	"context"
 	"io"
 	"time"
 
 	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/client"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/object/codec"
 )
 
@@ -28,6 +30,10 @@ type Body struct {
 
 	// knownMD5, if set, comes from the source of a copy and need not be computed.
 	knownMD5 []byte
+	// SourceVersionID is the codec.Info.VersionID of the source of a copy.
+	SourceVersionID string
+	// admitInline is set if the body is stored inline because its key is hot.
+	admitInline AdmitFunc
 }
 
 // Condition guards a write. Each field is empty, "*", or one ETag with or without quotes.
@@ -53,11 +59,19 @@ type PutRequest struct {
 	Body        Body
 	Metadata    codec.Metadata
 	Condition   Condition
+	// Protection needs a bucket with object lock, whose default retention applies unless this has one.
+	Protection protocol.Protection
+	// AdmitInline, if set, lets a hot key store up to MaxHotBytes inline. It precedes such a write.
+	AdmitInline AdmitFunc
 }
+
+// AdmitFunc waits until the load of set allows the write of a record with size bytes.
+type AdmitFunc func(ctx context.Context, set int, size int64) error
 
 // GetRequest is the input of Store.GetObject and Store.HeadObject.
 type GetRequest struct {
 	Bucket, Key string
+	VersionID   string // "" for the current version
 	Range       *Range // nil for the whole object
 	PartNumber  int    // 0 for the whole object; excludes Range
 	Condition   ReadCondition
@@ -65,13 +79,30 @@ type GetRequest struct {
 
 // DeleteEntry is one key of a bulk delete.
 type DeleteEntry struct {
-	Key       string
+	Key string
+	// VersionID, unless it is empty, names a version to remove for good.
+	VersionID string
 	Condition Condition
+	// DataDenial, if set, is the error for a VersionID that names an object instead of a delete marker.
+	DataDenial error
+	// BypassesGovernance must be equal in the entries that name versions of one key.
+	BypassesGovernance bool
+	// Deleted is set by Store.DeleteObjects.
+	Deleted Deletion
+	// isLocked means that the protection of the version has refused its removal.
+	isLocked bool
+}
+
+// Deletion is the version that a deletion has removed, or the delete marker that it has added. It is zero without versioning.
+type Deletion struct {
+	VersionID      string
+	IsDeleteMarker bool
 }
 
 // CopySource names the object that a copy reads.
 type CopySource struct {
 	Bucket, Key string
+	VersionID   string // "" for the current version
 	Condition   ReadCondition
 }
 
@@ -84,6 +115,8 @@ type CopyRequest struct {
 	ReplaceTags     bool                    // use Metadata.Tags instead of the source's
 	Algorithm       codec.ChecksumAlgorithm // ChecksumNone keeps the source's algorithm
 	Condition       Condition
+	// Protection is as in PutRequest. A copy does not inherit that of its source.
+	Protection protocol.Protection
 	// TagDenial, if set, is the error of a copy that would carry over any tag of the source.
 	TagDenial error
 }

@@ -12,6 +12,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/config"
 	"skerry/internal/object/access"
+	"skerry/internal/object/access/webidentity"
 )
 
 // NewHTTPHandler returns the handler of the S3 port: S3, health checks, the
@@ -21,13 +22,14 @@ func (n *Node) NewHTTPHandler(cluster *config.Config, logger *slog.Logger) http.
 	handler := s3api.NewHandler(s3api.Options{
 		Buckets: n.Buckets, Objects: n.Objects, Uploads: n.Uploads, Configurations: n.Configurations,
 		Keys: n.Keys, Region: cluster.S3.Region, Domains: cluster.S3.Domains, Encryption: n.Admin,
-		IsServerHost: n.isServerHost,
-		Admission:    n.Admission, Internal: n.Audit.WrapHandler(internalRoutes), Audit: n.Audit, Observe: n.observeRequest, Logger: logger,
+		IsServerHost: n.isServerHost, TrustedProxies: cluster.Audit.TrustedProxies,
+		Issuers:   webidentity.NewVerifier(cluster.Issuers, n.Keys.GetTime, logger),
+		Admission: n.Admission, Internal: n.Audit.WrapHandler(internalRoutes), Audit: n.Audit, Observe: n.observeRequest, Logger: logger,
 	})
 	n.Admin.RegisterRoutes(internalRoutes)
 	internalRoutes.Handle("GET "+metrics.Path, n.Admin.RequireRole(access.Monitor, metrics.NewHandler(metrics.Sources{
 		Recorder: n.Metrics, Admin: n.Admin, Audit: n.Audit, Admission: n.Admission, Transport: n.Transport,
-		Locks: n.Locks, Records: n.Records, Extents: n.Extents,
+		Locks: n.Locks, Records: n.Records, Extents: n.Extents, Outbox: n.Outbox, BodyCache: n.BodyCache,
 		ExtentFetcher: n.ExtentFetcher, ExtentServer: n.ExtentServer, Reconstructor: n.Reconstructor,
 	}, logger)))
 	internalRoutes.Handle(console.Path,

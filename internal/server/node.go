@@ -38,6 +38,7 @@ import (
 	"skerry/internal/maintenance/local"
 	"skerry/internal/maintenance/membership"
 	"skerry/internal/maintenance/pace"
+	"skerry/internal/maintenance/pack"
 	"skerry/internal/maintenance/quota"
 	"skerry/internal/maintenance/rebalance"
 	"skerry/internal/maintenance/upgrade"
@@ -47,8 +48,11 @@ import (
 	"skerry/internal/object/bucketconfig"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/multipart"
+	"skerry/internal/object/outbox"
+	objectpack "skerry/internal/object/pack"
 	"skerry/internal/object/reference"
 	"skerry/internal/storage/blockingfs"
+	"skerry/internal/storage/bodycache"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/localdisk"
 	"skerry/internal/storage/volume"
@@ -73,6 +77,9 @@ type NodeOptions struct {
 	Dial          func(ctx context.Context, address string) (net.Conn, error)
 	ReadWallClock func() time.Time
 
+	// DialWebhook is outbox.Options.Dial.
+	DialWebhook func(ctx context.Context, address string) (net.Conn, error)
+
 	// Store and IsMountRoot are as in localdisk.Options.
 	Store       disk.Options
 	IsMountRoot func(path string) bool
@@ -82,6 +89,8 @@ type NodeOptions struct {
 
 	// CatchUpLimits is set only by tests.
 	CatchUpLimits catchup.Limits
+	// PackPolicy is set only by tests. Its MinAge comes from Config.
+	PackPolicy pack.Policy
 
 	// BeforeStart, if set, may register further transport handlers and observers.
 	BeforeStart func(*Node)
@@ -98,14 +107,17 @@ type Node struct {
 	Sets          *quorum.Sets
 	Replicas      *replica.Registry
 	Records       *kv.Store
+	BodyCache     *bodycache.Cache // nil without flash
 	Extents       *extentclient.Client
 	ExtentFetcher *fetch.Fetcher
 	ExtentServer  *extentserver.Server
 	Reconstructor *extentrepair.Reconstructor
 	Buckets       *bucket.Catalog
 	References    *reference.Tracker
+	Packs         *objectpack.Store
 	Objects       *object.Store
 	Uploads       *multipart.Coordinator
+	Outbox        *outbox.Outbox
 	Keys          *access.KeyStore
 	Pacer         *pace.Pacer
 	Healer        *heal.Supervisor
@@ -155,7 +167,10 @@ func NewNode(options NodeOptions) (*Node, error) {
 	}
 	n.Layout.AddPreparer(n.Transport.SetLayout)
 	n.Upgrade.InformPeers = n.Transport.InformPeers
-	if err := n.createServices(cluster, options.CatchUpLimits, options.Logger); err != nil {
+	options.Store.FlashSpace = volume.NewSpace()
+	n.BodyCache = startBodyCache(options, options.Store.FlashSpace, n.Gate)
+	if err := n.createServices(options); err != nil {
+		n.BodyCache.Close()
 		n.Transport.Close()
 		return nil, err
 	}
@@ -164,6 +179,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	n.Admission = admission.NewController(admission.Options{
 		MaxRequests: cluster.S3.MaxRequests, MaxBufferedBytes: int64(cluster.Memory.RequestBuffers),
 		NewWriteWindow: func(set int) *credit.Window { return admission.NewWriteWindow(n.Transport, n.Sets.Get(set)) },
+		HasHardDisks:   n.hasHardDisks,
 	})
 	credit.Serve(n.Transport, n.Sets, rpc.GrantRecordCredit, n.getRecordSupply)
 	n.Expiry = expiry.NewScheduler(expiry.Options{
@@ -178,11 +194,11 @@ func NewNode(options NodeOptions) (*Node, error) {
 			Self: options.Self, FS: cmp.Or(options.Store.FS, vfs.Default), Disks: n.Disks, LayoutRecord: n.LayoutRecord, Pacer: n.Pacer,
 			Fingerprint: fingerprint, Logger: options.Logger,
 		},
-		Layout: n.Layout, LayoutRecord: n.LayoutRecord, ListMoves: n.Mover.ListProgress, ReadAccounts: n.Mover.ReadAccounts,
+		Layout: n.Layout, LayoutRecord: n.LayoutRecord, ListMoves: n.Mover.ListProgress, ReadAccounts: n.Mover.ReadAccounts, Gate: n.Gate,
 		Config: cluster, Version: options.Version, Transport: n.Transport, Disks: n.Disks, Replicas: n.Replicas,
 		Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, References: n.References, Uploads: n.Uploads,
-		Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
-		Traffic: n.Traffic, Upgrade: n.Upgrade, Quotas: n.Quotas, Expiry: n.Expiry, Logger: options.Logger,
+		Objects: n.Objects, Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
+		Traffic: n.Traffic, Upgrade: n.Upgrade, Quotas: n.Quotas, Expiry: n.Expiry, Outbox: n.Outbox, Logger: options.Logger,
 	})
 	n.Audit = newAuditLog(options)
 	if options.BeforeStart != nil {
@@ -199,11 +215,22 @@ func NewNode(options NodeOptions) (*Node, error) {
 		Machine: cluster.Servers[options.Self].Machine, Fingerprint: fingerprint, Logger: options.Logger,
 	})
 	n.Quotas.Start(quota.Options{
-		ListQuotas: n.Buckets.ListQuotas, MeasureUsage: n.Admin.MeasureUsage, CleanUpUploads: n.Uploads.CleanUpBucket,
+		ListQuotas: n.Configurations.ListQuotas, WatchQuotas: n.Configurations.WatchQuotas,
+		MeasureUsage: n.Admin.MeasureUsage, CleanUpUploads: n.Uploads.CleanUpBucket,
 		ListDisks: n.Disks.ListDisks, Logger: options.Logger,
 	})
 	n.Expiry.Start()
+	n.Outbox.Start()
 	return n, nil
+}
+
+func (n *Node) hasHardDisks() bool {
+	for set := range n.Layout.Current().Sets {
+		if store := n.Replicas.Store(set); store != nil && store.IsRotating() {
+			return true
+		}
+	}
+	return false
 }
 
 func (n *Node) getRecordSupply(set int) (credit.Supply, error) {
@@ -221,13 +248,16 @@ func (n *Node) getDiskCondition(set int) quorum.DiskCondition {
 		return quorum.DiskCondition{}
 	}
 	stats := store.Stats()
+	deviceDelay, queueDelay := store.GetDelays()
+	isRebuilding := n.Healer.HasLargeBacklog(set) || store.IsOccupiedByHealing() && n.Healer.Status(set).Phase == heal.PhaseExtents
 	return quorum.DiskCondition{
-		IsSlow: store.IsSlow(), IsBusy: store.IsBusy(), IsFull: health.IsDiskFull(stats.FreeBytes, stats.CapacityBytes),
-		IsRebuilding: n.Healer.HasLargeBacklog(set) || store.IsOccupiedByHealing() && n.Healer.Status(set).Phase == heal.PhaseExtents,
+		Delays: quorum.ComputeDelays(deviceDelay, queueDelay, isRebuilding),
+		IsFull: health.IsDiskFull(stats.FreeBytes, stats.CapacityBytes), IsRebuilding: isRebuilding,
 	}
 }
 
-func (n *Node) createServices(cluster *config.Config, catchUpLimits catchup.Limits, logger *slog.Logger) (err error) {
+func (n *Node) createServices(options NodeOptions) (err error) {
+	cluster, logger := options.Config, options.Logger
 	n.Locks = lock.NewManager(n.Transport, n.Layout, logger)
 	n.Locks.ObserveRefresh = n.Metrics.ObserveRefresh
 	n.Sets = quorum.NewSets(n.Transport, n.Layout)
@@ -237,14 +267,19 @@ func (n *Node) createServices(cluster *config.Config, catchUpLimits catchup.Limi
 			n.Disks.WaitForStoredEpoch(ctx, epoch, timeout)
 		},
 
-		Transport: n.Transport, Sets: n.Sets, Locks: n.Locks, Pacer: n.Pacer, Logger: logger, CatchUpLimits: catchUpLimits,
+		Transport: n.Transport, Sets: n.Sets, Locks: n.Locks, Pacer: n.Pacer, Logger: logger, CatchUpLimits: options.CatchUpLimits,
 	})
+	packPolicy := options.PackPolicy
+	packPolicy.MinAge = cluster.Heal.PackAge
 	healSettings := heal.Settings{
+		Packs:      packPolicy,
 		SweepCycle: cluster.Heal.SweepCycle, GarbageGrace: cluster.Heal.GarbageGrace,
 		UploadExpiry: cluster.Heal.UploadExpiry, TombstoneAge: cluster.Heal.TombstoneAge,
+		ErasureLimit: cluster.Heal.ErasureLimit,
 	}.ApplyDefaults()
 	n.Records = kv.NewStore(kv.Options{
 		Transport: n.Transport, Locks: n.Locks, Replicas: n.Replicas, CacheBytes: int64(cluster.Memory.ObjectCache),
+		BodyCache:    n.BodyCache,
 		ScanBytes:    int64(cluster.Memory.RequestBuffers),
 		TombstoneAge: healSettings.TombstoneAge,
 	})
@@ -264,11 +299,12 @@ func (n *Node) createServices(cluster *config.Config, catchUpLimits catchup.Limi
 		return err
 	}
 	n.createExtentServices(cluster.Memory, logger)
-	n.createObjectLayer(cluster.InitialFormatVersion, logger)
+	n.Outbox = n.newOutbox(options)
+	n.createObjectLayer(cluster.InitialFormatVersion, int64(cluster.Memory.ObjectCache), logger)
 	services := local.Services{
 		Replicas: n.Replicas, Records: n.Records, Extents: n.Extents, Reconstructor: n.Reconstructor,
 		References: n.References, ExpireUploads: n.expireUploads, ResolveReceipts: n.Uploads.ResolveReceipts,
-		Pacer: n.Pacer, Logger: logger,
+		BodyCache: n.BodyCache, Packs: n.Packs, Pacer: n.Pacer, Logger: logger,
 	}
 	n.Mover = rebalance.NewSupervisor(services, n.Transport, n.LayoutRecord)
 	n.Healer = heal.NewSupervisor(services, healSettings)
@@ -294,7 +330,6 @@ func (n *Node) createDiskManager(options NodeOptions) {
 	owner.Layout = n.Layout
 	options.Store.MasterKeys = options.Config.ListEncryptionKeys()
 	options.Store.FlashDirectory = options.Config.Servers[owner.Index].FlashDirectory
-	options.Store.FlashSpace = volume.NewSpace()
 	options.Store.Media = cmp.Or(options.Store.Media, options.Config.Servers[owner.Index].Media)
 	options.Store.RequireEncryption = options.Config.RequireEncryption
 	n.indexCache = pebble.NewCache(
@@ -350,6 +385,7 @@ func (n *Node) Close() {
 	n.Uploads.Close()
 	n.Quotas.Close()
 	n.Expiry.Close()
+	n.Outbox.Close()
 	n.Audit.Close()
 	n.Keys.Close()
 	n.Configurations.Close()
@@ -362,6 +398,7 @@ func (n *Node) Close() {
 	n.ExtentServer.Close()
 	n.ExtentFetcher.Close()
 	n.Records.Close()
+	n.BodyCache.Close()
 	n.Replicas.Close()
 	n.Locks.Close()
 	n.indexCache.Unref()

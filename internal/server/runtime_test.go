@@ -15,7 +15,7 @@ func TestProcessorsAreDividedAmongColocatedServers(t *testing.T) {
 }
 
 func TestGCPercentFallsAsTheHeapGrows(t *testing.T) {
-	for liveBytes, expected := range map[uint64]int{0: 1600, 64 << 20: 400, 256 << 20: 100, 8 << 30: 100} {
-		assert.Equal(t, expected, computeGCPercent(liveBytes, minHeapGrowthBytes), "liveBytes=%d", liveBytes)
+	for liveBytes, expected := range map[uint64]int{0: 1600, 64 << 20: 400, 256 << 20: 100, 8 << 30: 100, 16 << 30: 100, 20 << 30: 80, 32 << 30: 40, 100 << 30: 20} {
+		assert.Equal(t, expected, computeGCPercent(liveBytes, 128<<30/heapGrowthDivisor), "liveBytes=%d", liveBytes)
 	}
 }

@@ -12,7 +12,7 @@ as a fast fill has. Two of four fills then ended in that state, and commit 87262
 Our first guess was that the rows of the replay exceed the free space. That state exists too, but the compression of the index resolves it for the scenario's data.
 
 **Fix.** A start that fails for lack of space without a ballast deletes the tables of the index, after it has created the empty marker of a damaged index. The next start rebuilds the index,
-without obsolete rows and archived changes. Like the [other rebuild for space](../full-disk-reserve.md), this needs a short and intact log.
+without obsolete rows and archived changes. Like the [other rebuild for space](full-disk-reserve.md), this needs a short and intact log.
 
 The same runs showed that `skerry upgrade migrate` could not replace the identity file of such a disk. It now overwrites the two copies in turn.
 

@@ -40,6 +40,7 @@ func TestClients(t *testing.T) {
 				{"aws-cli", testAWSCLI}, {"boto3", testBoto3}, {"go-sdk", testGoSDK}, {"s5cmd", testS5cmd},
 				{"rclone", testRclone}, {"samtools", testSamtools}, {"deltalake", testDeltaLake}, {"minio-client", testMinIOClient},
 				{"pyarrow", testPyArrow}, {"s3fs-fuse", testS3FS}, {"s3cmd", testS3cmd},
+				{"public-bam", testPublicBAM}, {"public-zarr", testPublicZarr},
 			} {
 				t.Run(client.name, func(t *testing.T) {
 					t.Parallel()
@@ -63,6 +64,8 @@ type session struct {
 	bucket    string
 	directory string
 	sdk       *s3.Client
+	// credentials are NAME=value entries that replace the cluster's key in the environment of each client.
+	credentials []string
 }
 
 func newSession(t *testing.T, c *cluster.Cluster, bucket string) *session {
@@ -89,12 +92,14 @@ func (s *session) buildCommand(program string, arguments ...string) *exec.Cmd {
 	command.Dir = s.directory
 	command.Env = []string{
 		"PATH=" + os.Getenv("PATH"), "HOME=" + s.directory, "LANG=C.UTF-8",
-		"AWS_ACCESS_KEY_ID=" + s.cluster.AccessKey, "AWS_SECRET_ACCESS_KEY=" + s.cluster.SecretKey,
 		"AWS_REGION=us-east-1", "AWS_DEFAULT_REGION=us-east-1", "AWS_EC2_METADATA_DISABLED=true",
 		"AWS_ENDPOINT_URL=" + s.endpoint, "S3_ENDPOINT_URL=" + s.endpoint,
 		"RCLONE_S3_ENDPOINT=" + s.endpoint, "RCLONE_S3_PROVIDER=Other", "RCLONE_S3_ENV_AUTH=true",
 		"HTS_S3_HOST=" + host, "HTS_S3_ADDRESS_STYLE=path", "REF_PATH=" + s.directory + "/%s",
 		fmt.Sprintf("MC_HOST_skerry=%s://%s:%s@%s", scheme, s.cluster.AccessKey, s.cluster.SecretKey, host),
+	}
+	if command.Env = append(command.Env, s.credentials...); s.credentials == nil {
+		command.Env = append(command.Env, "AWS_ACCESS_KEY_ID="+s.cluster.AccessKey, "AWS_SECRET_ACCESS_KEY="+s.cluster.SecretKey)
 	}
 	if s.usesHTTPS() {
 		names := []string{"AWS_CA_BUNDLE", "CURL_CA_BUNDLE", "SSL_CERT_FILE"}

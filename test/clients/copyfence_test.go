@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -155,6 +156,72 @@ func TestNoEarlierRunChangesTheDestinationAfterTheSwitch(t *testing.T) {
 			waitForResponse()
 			require.Equal(t, []string{"manifest", "result", "rewritten"}, destination.listKeys())
 			assert.Equal(t, expected, destination.readBucket())
+		})
+	}
+}
+
+// A Date header from the future keeps the signature valid, so only the condition can stop the write.
+func TestWriteThatOutlastsItsLeaseReplacesNoNewerObject(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		step, method, key string
+		isBack            bool
+	}{
+		"PUT of a new key":       {step: "copy", method: http.MethodPut, key: "added"},
+		"PUT of a new key, back": {step: "copy", method: http.MethodPut, key: "added", isBack: true},
+		"overwrite by a copy":    {step: "copy", method: http.MethodPut, key: "changed"},
+		"overwrite by a switch":  {step: "switch", method: http.MethodPut, key: "changed"},
+		"DELETE":                 {step: "switch", method: http.MethodDelete, key: "removed"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			skerry, minio := startBothStores(t, "minio")
+			source, destination := minio, skerry.session
+			if testCase.isBack {
+				source, destination = destination, source
+			}
+			commands := map[string]string{
+				"copy":   "skerry-copy copy source:genomes destination:genomes",
+				"switch": "skerry-copy switch source:genomes destination:genomes --inventory genomes.*.keys",
+			}
+			skerry.prelude = skerry.cluster.DefineCopyScript(map[string]string{"source": source.endpoint, "destination": destination.endpoint})
+			source.putInParts("changed", "first")
+			source.putInParts("removed", "first")
+			_, err := skerry.runShell(commands["copy"])
+			require.NoError(t, err)
+			source.putInParts("added", "second")
+			source.putInParts("changed", "second")
+			source.deleteObject("removed")
+			skerry.listMinIODisks()
+
+			target, err := url.Parse(destination.endpoint)
+			require.NoError(t, err)
+			proxy := httputil.NewSingleHostReverseProxy(target)
+			proxy.ModifyResponse = func(response *http.Response) error {
+				response.Header.Set("Date", time.Now().Add(10*time.Minute).UTC().Format(http.TimeFormat))
+				return nil
+			}
+			var delayedWrite atomic.Pointer[http.Request]
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if !matchRequest(testCase.method, testCase.key, "")(r) {
+					proxy.ServeHTTP(w, r)
+					return
+				}
+				write := r.Clone(t.Context())
+				write.Header.Del("Expect")
+				write.Body = io.NopCloser(bytes.NewReader(skerry.readBody(r.Body)))
+				delayedWrite.Store(write)
+				w.WriteHeader(http.StatusForbidden)
+			}))
+			defer server.Close()
+			earlierRun := copySession{skerry.session, skerry.cluster.DefineCopyScript(map[string]string{"source": source.endpoint, "destination": server.URL})}
+			_, err = earlierRun.runShell(commands[testCase.step])
+			require.ErrorContains(t, err, testCase.key)
+
+			destination.putInParts(testCase.key, "only copy")
+			response := httptest.NewRecorder()
+			proxy.ServeHTTP(response, delayedWrite.Load())
+			assert.Equal(t, http.StatusPreconditionFailed, response.Code)
+			assert.Equal(t, "only copy", destination.readBucket()[testCase.key])
 		})
 	}
 }

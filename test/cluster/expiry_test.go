@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -37,4 +38,20 @@ func TestServerWhoseClockIsBehindRefusesExpiredCredentials(t *testing.T) {
 	require.NoError(t, err)
 	defer response.Body.Close()
 	assert.Equal(t, http.StatusForbidden, response.StatusCode)
+}
+
+func TestServerWhoseClockIsAheadReportsTheTimeByWhichSignaturesExpire(t *testing.T) {
+	t.Parallel()
+	c := cluster.New(t, cluster.Options{InjectsFaults: true})
+	client := c.NewS3Client(3, c.AccessKey, c.SecretKey)
+	_, err := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("bucket")})
+	require.NoError(t, err)
+	_, err = client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new("bucket"), Key: new("lease")})
+	require.NoError(t, err)
+	c.SetClockOffset(3, 10*time.Minute)
+
+	output, err := client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: new("bucket"), Key: new("lease")})
+	require.NoError(t, err)
+	date, _ := middleware.GetServerTime(output.ResultMetadata)
+	assert.WithinDuration(t, time.Now(), date, time.Minute)
 }

@@ -45,6 +45,14 @@ func (b *bucketChanger) deleteBucket(server int) {
 	ctx, client, name := b.t.Context(), b.newClient(server), new(recreatedBucket)
 	_, err := client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: name, Key: new("key")})
 	require.NoError(b.t, err)
+	// These keys reach every holder.
+	deletion := &types.Delete{}
+	for index := range 50 {
+		deletion.Objects = append(deletion.Objects, types.ObjectIdentifier{Key: new(fmt.Sprint("absent", index))})
+	}
+	deleted, err := client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: name, Delete: deletion})
+	require.NoError(b.t, err)
+	require.Len(b.t, deleted.Deleted, len(deletion.Objects))
 	_, err = client.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: name})
 	require.NoError(b.t, err)
 	b.requireListedBuckets(loadBucket)

@@ -2,6 +2,7 @@ package compatibility_test
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -16,6 +17,8 @@ import (
 // The tests with "Version4Release" in their names need the real previous release. Unlike
 // buildOlderBinary, which shares this tree's decoders, it detects a new encoding that is written before finalizing.
 var version4Binary = flag.String("version4-binary", "", "test the upgrade from the binary of commit 8726206 at `PATH`")
+
+var version1Binary = flag.String("version1-binary", "", "test that the binary of commit 586ee3e at `PATH` refuses newer disks")
 
 func findVersion4Binary(t *testing.T) string {
 	if *version4Binary == "" {
@@ -106,6 +109,35 @@ func TestVersion4ReleaseOpensAMigratedCluster(t *testing.T) {
 	startAllServers(c)
 	verifyHealedDisks(t, c, allBuckets)
 	verifyAndModifyContents(t, c, allBuckets)
+}
+
+func TestVersion1ReleaseRefusesMigratedAndFinalizedDisks(t *testing.T) {
+	if *version1Binary == "" {
+		t.Skip("set -version1-binary to run it")
+	}
+	t.Parallel()
+	c := restoreCluster(t, firstReleaseArchive)
+	startAllServers(c)
+	requireRefusalOfVersion := func(server int, version format.Version) {
+		peerLogSize := len(readLog(t, c, 0))
+		c.Stop(server)
+		expected := describeDisks(t, c, server)
+		c.Binary = *version1Binary
+		c.Start(server)
+		require.EventuallyWithT(t, func(collector *assert.CollectT) {
+			assert.Contains(collector, readLog(t, c, server), fmt.Sprint("unsupported disk format version=", version))
+			assert.Contains(collector, readLog(t, c, 0)[peerLogSize:], "which cannot negotiate")
+		}, time.Minute, 100*time.Millisecond)
+		c.Stop(server)
+		require.Equal(t, expected, describeDisks(t, c, server))
+		c.Binary = cluster.FindBinary(t)
+		c.Start(server)
+		c.WaitForState("healthy", time.Minute)
+	}
+	requireRefusalOfVersion(3, format.OldestWritable)
+	runCommand(t, c, "upgrade", "finalize", "--yes")
+	requireRefusalOfVersion(4, format.Newest)
+	verifyHealedDisks(t, c, allBuckets)
 }
 
 func readLog(t *testing.T, c *cluster.Cluster, server int) string {

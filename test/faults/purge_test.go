@@ -44,7 +44,12 @@ func (f *fixture) purgeTombstone() {
 	f.Helper()
 	initialCount := f.countPurgedTombstones()
 	f.putObject(0, "purged", inlineSize)
-	f.WaitUntil(recoveryTimeout, func() error { return f.recorder.Delete(0, "purged", 0).Err })
+	f.WaitUntil(recoveryTimeout, func() error {
+		if f.recorder.HasVersions() {
+			return f.recorder.RemoveAllVersions(0, "purged")
+		}
+		return f.recorder.Delete(0, "purged", 0).Err
+	})
 	f.WaitUntil(recoveryTimeout, func() error {
 		if f.countPurgedTombstones() <= initialCount {
 			return errors.New("no tombstone was purged")

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -19,24 +20,36 @@ import (
 	"skerry/internal/testutil/faultfs"
 	"skerry/test/cluster"
 	"skerry/test/history"
+	"skerry/test/history/versions"
 )
 
 var (
-	faultSeed     = flag.Uint64("faults.seed", 1, "seed of the faults and the workload in TestRandomFaults")
-	faultDuration = flag.Duration("faults.duration", 0, "minimum length of TestRandomFaults, which always injects each kind of fault")
-	faultParity   = flag.Int("faults.parity", 0, "parity count in TestRandomFaults; 0 selects the default")
-	requestRate   = flag.Float64("faults.rate", 150, "requests per second in TestRandomFaults")
+	faultSeed      = flag.Uint64("faults.seed", 1, "seed of the faults and the workload in TestRandomFaults")
+	faultDuration  = flag.Duration("faults.duration", 0, "minimum length of TestRandomFaults, which always injects each kind of fault")
+	faultParity    = flag.Int("faults.parity", 0, "parity count in TestRandomFaults; 0 selects the default")
+	faultsUsePacks = flag.Bool("faults.packs", false, "pack objects and erase deleted content within seconds in TestRandomFaults")
+	requestRate    = flag.Float64("faults.rate", 150, "requests per second in TestRandomFaults")
 )
 
 // rapidReclamation makes sweeps, garbage collection and purges run during the faults.
 const rapidReclamation = "heal: {sweep_cycle: 2m, garbage_grace: 2s, tombstone_age: 2s, upload_expiry: 2m}\n"
 
 // The seed determines the faults and the requests, but not their interleaving.
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { testRandomFaults(t, false) }
+
+// Versioning is enabled under load, and suspended during one round of faults in four.
+func TestRandomFaultsWithVersions(t *testing.T) { testRandomFaults(t, true) }
+
+func testRandomFaults(t *testing.T, usesVersions bool) {
+	extraConfig := rapidReclamation
+	if *faultsUsePacks {
+		extraConfig = strings.Replace(extraConfig, "}", ", "+rapidPacking+"}", 1)
+	}
 	f := startFixture(t, cluster.Options{
-		ServerCount: *serverCount, DisksPerServer: 2, ParityCount: *faultParity, ExtraConfig: rapidReclamation, InjectsFaults: true,
+		ServerCount: *serverCount, DisksPerServer: 2, ParityCount: *faultParity, ExtraConfig: extraConfig, InjectsFaults: true,
 	}, 2*time.Second)
 	in := &injector{fixture: f, random: rand.New(rand.NewPCG(*faultSeed, 0)), parityCount: f.config.Topology.Geometry.ParityCount}
+	in.usesVersions = usesVersions
 	in.startClients()
 	hotKey := history.FormatSharedKey(0)
 	f.waitForWrites(hotKey, 5)
@@ -45,6 +58,9 @@ func TestRandomFaults(t *testing.T) {
 		faults := in.listFaults()
 		in.random.Shuffle(len(faults), func(a, b int) { faults[a], faults[b] = faults[b], faults[a] })
 		for len(faults) > 0 {
+			if usesVersions {
+				in.chooseVersioning()
+			}
 			faults = in.runRound(faults)
 			f.waitForWrites(hotKey, 1)
 		}
@@ -59,8 +75,20 @@ func TestRandomFaults(t *testing.T) {
 	f.waitUntilHealthy()
 	f.writeWithSkewedClocks("skewed/")
 	f.Logf("%d reads met a bad sector", f.CountFailedReads())
+	if *faultsUsePacks {
+		f.requirePackedObjects()
+	}
 	in.restartWithout(in.random.Perm(*serverCount)[:in.parityCount])
 	f.readBack()
+}
+
+func (in *injector) chooseVersioning() {
+	mode := versions.Enabled
+	if in.recorder.HasVersions() && in.random.IntN(4) == 0 {
+		mode = versions.Suspended
+	}
+	in.logEvent("versioning " + string(mode))
+	require.NoError(in, in.recorder.SetVersioning(newRecoveryContext(in.T), mode))
 }
 
 // killUntilOutcomesAreFinal kills parityCount servers of a healthy cluster under load, and reads every
@@ -100,6 +128,7 @@ type injector struct {
 	parityCount      int
 	damagedCount     int
 	needsSweep       bool
+	usesVersions     bool
 	snapshotServer   int
 	stopClients      func()
 	clientsStartTime time.Time
@@ -191,7 +220,12 @@ func (in *injector) sleepUpTo(limit time.Duration) {
 
 func (in *injector) startClients() {
 	in.clientsStartTime = time.Now()
-	in.stopClients = in.startWorkload(history.Workload{Seed: in.random.Uint64(), ClientCount: 32, SkewedClientCount: 8, Rate: *requestRate})
+	in.stopClients = in.startWorkload(history.Workload{
+		Seed: in.random.Uint64(), ClientCount: 32, SkewedClientCount: 8, Rate: *requestRate, UsesVersions: in.usesVersions,
+	})
+	if *faultsUsePacks {
+		in.addMediumClients()
+	}
 }
 
 // restoreRedundancy requires healing to complete under load. It then stops the
@@ -212,6 +246,9 @@ func (in *injector) restoreRedundancy() {
 	}
 	in.damagedCount, in.needsSweep = 0, false
 	in.logEvent("healthy")
+	if status, err := in.admin.GetStatus(in.Context()); err == nil && *faultsUsePacks {
+		in.Logf("packs=%+v", status.Space.Packs)
+	}
 }
 
 func (in *injector) killServers(servers []int) (end func()) {

@@ -12,6 +12,7 @@ import (
 	"skerry/internal/maintenance/health"
 	"skerry/test/cluster"
 	"skerry/test/history"
+	"skerry/test/history/versions"
 )
 
 // waitForMover returns a server that runs a move, or server 0 if all moves have ended.
@@ -32,6 +33,12 @@ func (f *fixture) waitForMover() (server int) {
 }
 
 func TestClusterGrowsAndRetiresItsFirstServersUnderFaults(t *testing.T) {
+	testResizingUnderFaults(t, false)
+}
+
+func TestVersionsMoveToAddedServersUnderFaults(t *testing.T) { testResizingUnderFaults(t, true) }
+
+func testResizingUnderFaults(t *testing.T, usesVersions bool) {
 	const pauseTime = 1500 * time.Millisecond // outlasts a lease, so that a second mover starts
 	f := startFixture(t, cluster.Options{ServerCount: 4, DisksPerServer: 1, ExtraConfig: "heal: {garbage_grace: 1s}\n"}, recoveryTimeout)
 	initial := f.ListServers()
@@ -42,9 +49,15 @@ func TestClusterGrowsAndRetiresItsFirstServersUnderFaults(t *testing.T) {
 	for index, key := range keys {
 		f.putObject(0, key, []int{inlineSize, inlineSize, inlineSize, extentSize}[index%4])
 	}
+	if usesVersions {
+		require.NoError(t, f.recorder.SetVersioning(newRecoveryContext(t), versions.Enabled))
+		for _, key := range keys {
+			f.putObject(0, key, inlineSize)
+		}
+	}
 
 	moveUnderFaults := func(seed uint64, startMoves func()) {
-		stopWorkload := f.startWorkload(history.Workload{Seed: seed, ClientCount: 8, KeyCount: 64, Rate: 100})
+		stopWorkload := f.startWorkload(history.Workload{Seed: seed, ClientCount: 8, KeyCount: 64, Rate: 100, UsesVersions: usesVersions})
 		startMoves()
 		mover := f.waitForMover()
 		f.pauseAndWait(mover)
@@ -60,6 +73,9 @@ func TestClusterGrowsAndRetiresItsFirstServersUnderFaults(t *testing.T) {
 	readEverything := func() {
 		f.readBack()
 		f.WaitUntil(recoveryTimeout, func() error { return f.recorder.List(added[1], "cold/", keys) })
+		if usesVersions {
+			f.readBack() // The history must end with a listing of versions.
+		}
 	}
 
 	moveUnderFaults(1, func() { f.Start(added...) })

@@ -63,7 +63,7 @@ def run_contended(cluster: Cluster, _: None) -> Report:
     """300 clients increment one counter with GET and If-Match."""
     rates, reports, seconds = {}, [], 5
     for size in "128KiB", "129KiB", "512KiB", "1MiB":
-        report, counters = measure_workload(cluster, f"counter --size {size}", f"--clients 300 --duration {seconds}s --timeout 60s")
+        report, counters = measure_workload(cluster, f"counter --size {size}", f"--clients 300 --warm-up 0s --duration {seconds}s --timeout 60s")
         update_count = report["counter"]["acknowledged"]
         rates[f"updates_{size}"] = round(update_count / seconds, 1)
         rates[f"mb_per_update_{size}"] = round(counters["nonzero_write_bytes"] / max(1, update_count) / 1e6, 1)

@@ -17,6 +17,7 @@ import (
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/server"
+	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testnode"
 )
@@ -27,7 +28,7 @@ const catchUpServerCount = 8
 
 func runWithLowCatchUpLimits(t *testing.T, test func(*fixture)) {
 	configure := func(options *server.NodeOptions) {
-		options.CatchUpLimits = catchup.Limits{MissedWriteCount: 64, ChangePageSize: 32, DigestPageSize: 2048}
+		options.CatchUpLimits = catchup.Limits{MissedWriteCount: 64, ChangePageSize: 32, DigestPageSize: 2048, MinWindowKeyCount: 500}
 		options.Store.SegmentSize = 1 << 20
 	}
 	runSimulation(t, testnode.Options{ServerCount: catchUpServerCount, Configure: configure}, func(f *fixture) {
@@ -41,11 +42,13 @@ func formatRecordKey(prefix string, index int) record.Key {
 	return record.Key{Name: fmt.Sprintf("Key/%s/%06d", prefix, index)}
 }
 
+func (f *fixture) writeRecord(prefix string, index int) {
+	_, err := f.cluster.Nodes[0].Records.Write(f.Context(), formatRecordKey(prefix, index), record.Write{Data: []byte(prefix)})
+	assert.NoError(f, err)
+}
+
 func (f *fixture) writeRecords(prefix string, count int) {
-	worker.RunConcurrently(make([]struct{}, count), 256, func(index int, _ struct{}) {
-		_, err := f.cluster.Nodes[0].Records.Write(f.Context(), formatRecordKey(prefix, index), record.Write{Data: []byte(prefix)})
-		assert.NoError(f, err)
-	})
+	worker.RunConcurrently(make([]struct{}, count), 256, func(index int, _ struct{}) { f.writeRecord(prefix, index) })
 }
 
 func (f *fixture) requireStoredRecords(server int, prefix string, count int) {
@@ -210,15 +213,34 @@ func TestRebuildCopiesWhatTheLogOfOnePeerLacks(t *testing.T) {
 }
 
 func TestTrimmedCursorContinuesInLogOrder(t *testing.T) {
-	const missedCount = 1500
+	const missedCount, overwritesPerKeptRecord = 1500, 32
 	configure := func(options *server.NodeOptions) { options.Store.MinArchivedChanges = 1 }
 	runSimulation(t, testnode.Options{ServerCount: 4, Configure: configure}, func(f *fixture) {
 		f.writeRecords("equal", 100)
 		time.Sleep(5 * time.Second)
 		f.cluster.Stop(damagedServer)
-		// The overwrites make the peers compact their logs.
-		for range 4 {
-			f.writeRecords("missed", missedCount)
+		var cursors []disk.Cursor
+		for peer := range damagedServer {
+			cursors = append(cursors, f.getStore(peer).Head())
+		}
+		isAnyRetained := func() bool {
+			for peer, cursor := range cursors {
+				if _, isRetained := f.getStore(peer).Resolve(cursor); isRetained {
+					return true
+				}
+			}
+			return false
+		}
+		// The overwrites make the peers compact their logs. Only live changes are archived and then trimmed,
+		// so every segment also gets records that are never overwritten.
+		for round := 0; round < 4 || isAnyRetained(); round++ {
+			require.Less(f, round, 20, "the peers must trim their changes")
+			worker.RunConcurrently(make([]struct{}, missedCount), 256, func(index int, _ struct{}) {
+				f.writeRecord("missed", index)
+				if index%overwritesPerKeptRecord == 0 {
+					f.writeRecord(fmt.Sprint("kept", round), index)
+				}
+			})
 			time.Sleep(30 * time.Second)
 		}
 		for peer := range damagedServer {

@@ -16,6 +16,7 @@ import (
 
 	"skerry/internal/format/revisioned"
 	"skerry/internal/maintenance/heal"
+	"skerry/internal/maintenance/sweep"
 	"skerry/internal/object"
 	"skerry/internal/server"
 	"skerry/internal/storage/hookfs"
@@ -279,5 +280,30 @@ func TestRequestedSweepSurvivesTheLossOfStateValues(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		require.NotZero(f, f.cluster.Nodes[damagedServer].Replicas.Store(0).Stats().CorruptCount)
 		require.EqualValues(f, 1, f.getHealStatus(damagedServer).Sweep.PendingRequests)
+	})
+}
+
+func TestScheduledSweepOfHardDiskWaitsForARebuildOnlyWithinItsCycle(t *testing.T) {
+	const cycle, objectCount = 2 * time.Minute, 2000
+	runSimulation(t, testnode.Options{ServerCount: 4, HasHardDisks: true, Heal: heal.Settings{SweepCycle: cycle}}, func(f *fixture) {
+		getSweep := func() sweep.Status { return f.getHealStatus(damagedServer).Sweep }
+		f.cluster.SetDisksInstant(true)
+		f.waitUntil(cycle, "the empty disk is swept", func() bool { return !getSweep().LastCompleted.IsZero() })
+		for index := range objectCount {
+			f.putObject(strconv.Itoa(index), 1)
+		}
+		f.waitUntil(2*cycle, "the next pass has begun", func() bool { return getSweep().VerifiedObjects > 0 })
+		set := f.cluster.Nodes[damagedServer].Sets.Get(0)
+		reportRebuildUntil := func(endTime time.Time) {
+			for ; time.Now().Before(endTime); time.Sleep(100 * time.Millisecond) {
+				set.Health[(set.Position+1)%set.DiskCount].RecordRebuilding()
+			}
+		}
+		reportRebuildUntil(time.Now().Add(time.Second))
+		paused := getSweep()
+		reportRebuildUntil(paused.PassStarted.Add(cycle - time.Second))
+		assert.Equal(f, paused, getSweep())
+		reportRebuildUntil(paused.PassStarted.Add(cycle * 5 / 4))
+		assert.True(f, getSweep().LastCompleted.After(paused.PassStarted))
 	})
 }

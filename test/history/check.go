@@ -21,7 +21,7 @@ const (
 )
 
 // Check returns the wrong responses, and the keys whose history Porcupine does
-// not prove linearizable. All requests must have completed.
+// not prove linearizable. All requests must have completed. With versions, the last ones must be those of ReadBack.
 func (r *Recorder) Check() error {
 	keys := r.ListKeys()
 	results := make([]error, len(keys))
@@ -29,7 +29,11 @@ func (r *Recorder) Check() error {
 	group.SetLimit(checkConcurrency)
 	for index, key := range keys {
 		group.Go(func() error {
-			results[index] = CheckKey(append(r.ListOperations(key), r.listBucketDeletions()...))
+			if r.HasVersions() {
+				results[index] = r.checkVersions(key)
+			} else {
+				results[index] = CheckKey(append(r.ListOperations(key), r.listBucketDeletions()...))
+			}
 			return results[index]
 		})
 	}

@@ -7,6 +7,8 @@ package history
 import (
 	"fmt"
 	"time"
+
+	"skerry/test/history/versions"
 )
 
 // Kind is the type of an S3 request.
@@ -23,6 +25,11 @@ const (
 	List      Kind = "list"
 	// DeleteBucket is part of the history of every key.
 	DeleteBucket Kind = "delete-bucket"
+
+	GetVersion    Kind = "get-version"
+	RemoveVersion Kind = "remove-version"
+	CopyVersion   Kind = "copy-version"
+	ListVersions  Kind = "list-versions"
 )
 
 // Outcome is what a client may conclude from a response or from its absence.
@@ -58,6 +65,10 @@ type Operation struct {
 	Server int
 	// ETag is the version that was written or read, or "" for an absent key.
 	ETag string
+	// VersionID comes from the request if that names one, and otherwise from the response.
+	VersionID string
+	// Entries is the result of ListVersions.
+	Entries []versions.Entry
 	// Size is the size of the whole object that has ETag.
 	Size int
 	Condition
@@ -79,7 +90,7 @@ type Operation struct {
 
 // IsWrite reports whether op can change its key.
 func (op *Operation) IsWrite() bool {
-	return op.Kind == Put || op.Kind == Multipart || op.Kind == Delete
+	return op.Kind == Put || op.Kind == Multipart || op.Kind == Delete || op.Kind == RemoveVersion || op.Kind == CopyVersion
 }
 
 // IsAnswered reports whether op received a complete and definite answer.

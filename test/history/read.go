@@ -2,12 +2,15 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 	"time"
+
+	"skerry/test/history/versions"
 )
 
 // Get downloads key through server and verifies its content.
@@ -30,8 +33,12 @@ func (r *Recorder) Head(server int, key string) *Operation {
 // The received part of a truncated download must be correct too.
 func (r *Recorder) readObject(kind Kind, q request, start, end int) *Operation {
 	op := r.beginOperation(kind, q.server, q.key)
+	op.VersionID = q.query.Get("versionId")
 	answer := r.sendRequest(q)
-	if answer.outcome != Succeeded {
+	if returnedID := answer.header.Get(versionIDHeader); answer.outcome == Succeeded && op.VersionID != "" && cmp.Or(returnedID, versions.NullID) != op.VersionID {
+		r.reportViolation("versionID=%q was returned for %q: %v", returnedID, op.VersionID, op)
+	}
+	if answer.outcome != Succeeded || answer.status == http.StatusMethodNotAllowed {
 		return r.endOperation(op, answer)
 	}
 	op.ETag = unquoteETag(answer.header.Get("ETag"))

@@ -19,6 +19,7 @@ import (
 
 	"skerry/internal/api/sigv4"
 	"skerry/internal/base/clock"
+	"skerry/test/history/versions"
 )
 
 const (
@@ -68,6 +69,7 @@ type recording struct {
 	contents        map[string]content      // by ETag
 	operations      map[string][]*Operation // by key
 	bucketDeletions []*Operation
+	modeChanges     []versions.ModeChange
 	violations      []error
 }
 
@@ -115,7 +117,7 @@ func (r *Recorder) beginOperation(kind Kind, server int, key string) *Operation 
 
 func (r *Recorder) endOperation(op *Operation, answer response) *Operation {
 	op.Outcome, op.Status, op.Err, op.Return = answer.outcome, answer.status, answer.err, answer.endTime.Sub(r.StartTime)
-	op.Delivery = answer.delivery
+	op.Delivery, op.VersionID = answer.delivery, cmp.Or(op.VersionID, answer.header.Get(versionIDHeader))
 	if op.Outcome == Unknown && !op.IsWrite() {
 		op.Outcome = Failed
 	}
@@ -182,7 +184,7 @@ func (r *Recorder) ListOperations(keys ...string) (operations []*Operation) {
 	return operations
 }
 
-// ReadBack downloads every key of the history, so that Check detects lost
+// ReadBack downloads every key of the history with all its versions, so that Check detects lost
 // writes. It tries each key on one server after another until ctx ends.
 func (r *Recorder) ReadBack(ctx context.Context) error {
 	var group errgroup.Group
@@ -192,6 +194,9 @@ func (r *Recorder) ReadBack(ctx context.Context) error {
 			return r.retryOnServers(ctx, index, func(server int) error {
 				if op := r.Get(server, key); !op.IsAnswered() {
 					return fmt.Errorf("read back: %v", op)
+				}
+				if r.HasVersions() {
+					return r.readVersionsBack(server, key)
 				}
 				return nil
 			})

@@ -123,7 +123,8 @@ func (r *Recorder) attemptRequest(q request) response {
 		return answer
 	}
 	isRead := q.method == http.MethodGet || q.method == http.MethodHead
-	if !answer.classifyOutcome(q.permittedCodes) || isRead && answer.status == http.StatusInsufficientStorage {
+	namesVersion := q.query.Has("versionId") || strings.Contains(q.header.Get("X-Amz-Copy-Source"), "versionId=")
+	if !answer.classifyOutcome(q.permittedCodes, namesVersion) || isRead && answer.status == http.StatusInsufficientStorage {
 		r.reportViolation("unexpected response at %.6f: server=%d %s key=%q query=%q: %v",
 			answer.endTime.Sub(r.StartTime).Seconds(), q.server, q.method, q.key, q.query.Encode(), answer.err)
 	}
@@ -157,7 +158,7 @@ func (r *Recorder) exchangeHeaders(ctx context.Context, q request) (*http.Respon
 }
 
 // classifyOutcome sets outcome and err from the status, and reports whether the status is permitted.
-func (a *response) classifyOutcome(permittedCodes []string) (isPermitted bool) {
+func (a *response) classifyOutcome(permittedCodes []string, namesVersion bool) (isPermitted bool) {
 	if a.status < http.StatusMultipleChoices {
 		a.outcome = Succeeded
 		return true
@@ -165,8 +166,10 @@ func (a *response) classifyOutcome(permittedCodes []string) (isPermitted bool) {
 	var failure struct{ Code, Message string }
 	_ = xml.Unmarshal(a.body, &failure) // The body is empty after HEAD, and may be truncated.
 	switch {
-	case a.status == http.StatusNotFound && (failure.Code == "NoSuchKey" || failure.Code == ""):
+	case a.status == http.StatusNotFound && (failure.Code == "NoSuchKey" || namesVersion && failure.Code == "NoSuchVersion" || failure.Code == ""):
 		a.outcome = NotFound
+	case namesVersion && a.status == http.StatusMethodNotAllowed && a.header.Get(deleteMarkerHeader) == "true":
+		a.outcome = Succeeded
 	case a.status == http.StatusPreconditionFailed:
 		a.outcome = PreconditionFailed
 	default:

@@ -33,6 +33,8 @@ type Workload struct {
 	KeyCount int
 	// Rate limits the mean requests per second of all clients together; 0 is unlimited.
 	Rate float64
+	// UsesVersions makes a third of the requests for shared keys name or list versions. Recorder.SetVersioning must have been called before Check.
+	UsesVersions bool
 }
 
 // RunWorkload sends a random mix of all kinds of requests until ctx ends and
@@ -50,6 +52,7 @@ func (r *Recorder) RunWorkload(ctx context.Context, workload Workload) {
 		c := &client{
 			recorder: r, random: random, popularity: rand.NewZipf(random, 1.2, 2, uint64(keyCount-1)),
 			name: fmt.Sprintf("%d-%d", workload.Seed, index), server: index % len(r.options.Endpoints), etags: map[string]string{},
+			usesVersions: workload.UsesVersions,
 		}
 		if index < workload.SkewedClientCount {
 			c.recorder = r.WithClient(ClientOptions{ClockSkew: c.chooseClockSkew()})
@@ -67,6 +70,7 @@ type client struct {
 	server       int
 	etags        map[string]string // the latest ETag that this client saw for each shared key
 	createdCount int
+	usesVersions bool
 }
 
 // sendRequests changes servers rarely, so that one paused server does not block all clients at once.
@@ -107,6 +111,8 @@ func (c *client) sendRandomRequest() error {
 		return c.recorder.List(c.server, formatSharedPrefix(keyIndex), keys)
 	case percentile < 12:
 		return c.accessPrivateKey().Err
+	case percentile < 42 && c.usesVersions:
+		return c.accessVersion(FormatSharedKey(keyIndex))
 	default:
 		op := c.accessSharedKey(FormatSharedKey(keyIndex))
 		switch op.Outcome {

@@ -58,6 +58,9 @@ func listLaggingScenarios() map[string]laggingScenario {
 		"short stutter": onServer(func(f *fixture) func() {
 			return f.repeatFault(f.pauseServer, 150*time.Millisecond, 350*time.Millisecond)
 		}),
+		"starved server": {[]int{laggingServer}, true, func(f *fixture) func() {
+			return f.repeatFault(f.pauseServer, 30*time.Millisecond, 10*time.Millisecond)
+		}},
 		"slow disk": {[]int{laggingServer}, true, func(f *fixture) func() { return f.delayDisk(laggingServer, time.Second) }},
 		"flapping link": {[]int{laggingServer, 1}, true, func(f *fixture) func() {
 			return f.repeatFault(func() func() { return f.cutLinks(1) }, time.Second, time.Second)

@@ -48,7 +48,8 @@ func TestAbandonedReadsDoNotDelayTheRecovery(t *testing.T) {
 		p := c.startPipeline(sender, keys)
 		job := &client{cluster: c, signer: sender.signer, timeout: 30 * time.Millisecond, maxAttempts: 1}
 
-		reads := c.startGenerator(burstRate, keys, job.getObject)
+		// With their deep queues, the disks work off up to twice burstRate without cancellation.
+		reads := c.startGenerator(5*burstRate, keys, job.getObject)
 		time.Sleep(time.Second)
 		reads.stop()
 		p.assertLatency(sleepInterval("recovered", 2*time.Second), 100*time.Millisecond)

@@ -23,14 +23,14 @@ func TestBulkDeletionAndPurgeLeaveThePipelineFast(t *testing.T) {
 		cleaner := c.createClient("cleaner")
 		cleaner.timeout = time.Minute
 
-		deletion := measureInterval("deletion", func() {
+		deleteKeys := func(keys []string) {
 			var requests sync.WaitGroup
-			for batch := range slices.Chunk(deletedKeys, keysPerRequest) {
+			for batch := range slices.Chunk(keys, keysPerRequest) {
 				requests.Go(func() { assert.Equal(t, len(batch), cleaner.deleteObjects(batch)) })
 			}
 			requests.Wait()
-		})
-		assert.Equal(t, cleaner.accessKeyID, c.findSaturatingOwners()[admission.ResourceSetDeletions])
+		}
+		deletion := measureInterval("deletion", func() { deleteKeys(deletedKeys) })
 		purge := measureInterval("purge", func() {
 			require.Eventually(t, func() bool { return c.countPurgedTombstones() >= len(deletedKeys) }, time.Minute, time.Second)
 		})
@@ -39,6 +39,11 @@ func TestBulkDeletionAndPurgeLeaveThePipelineFast(t *testing.T) {
 		p.assertLatency(purge, 150*time.Millisecond)
 		const minDeletionRate = 64_000 / 30.0
 		assert.Greater(t, float64(len(deletedKeys))/deletion.end.Sub(deletion.start).Seconds(), minDeletionRate)
+
+		// The requests queue only if they meet at one gateway.
+		cleaner.gatewayCount = 1
+		deleteKeys(deletedKeys[:len(deletedKeys)/2])
+		assert.Equal(t, cleaner.accessKeyID, c.findSaturatingOwners()[admission.ResourceSetDeletions])
 	})
 }
 

@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/xml"
 	"math/rand/v2"
@@ -32,6 +33,7 @@ type client struct {
 	signer       *sigv4.Signer
 	timeout      time.Duration // of each attempt
 	maxAttempts  int
+	gatewayCount int           // limits the requests to the first gateways; 0 for all
 	requestCount atomic.Uint64 // seeds the choices of each request
 }
 
@@ -55,7 +57,7 @@ type request struct {
 func (c *client) sendRequest(r request) *httptest.ResponseRecorder {
 	random := rand.New(rand.NewPCG(1, c.requestCount.Add(1)))
 	for attempt := 1; ; attempt++ {
-		response := c.sendAttempt(c.cluster.selectGateway(random.IntN(len(c.cluster.gateways))), r)
+		response := c.sendAttempt(c.cluster.selectGateway(random.IntN(cmp.Or(c.gatewayCount, len(c.cluster.gateways)))), r)
 		if response.Code == http.StatusOK || attempt == c.maxAttempts {
 			return response
 		}

@@ -38,12 +38,14 @@ const (
 type cluster struct {
 	*testnode.Cluster
 	t *testing.T
+	// webhooks is the network between the servers and the targets of events.
+	webhooks *memnet.Network
 	// gateways has nil for each server that the load balancer omits.
 	gateways [groupCount * serversPerGroup]atomic.Pointer[http.Handler]
 }
 
 func startCluster(t *testing.T, settings heal.Settings) *cluster {
-	c := &cluster{t: t}
+	c := &cluster{t: t, webhooks: memnet.New(0)}
 	c.Cluster = testnode.Start(t, testnode.Options{
 		ServerCount: len(c.gateways), HasHardDisks: true, Heal: settings,
 		Configure: func(options *server.NodeOptions) {
@@ -51,6 +53,7 @@ func startCluster(t *testing.T, settings heal.Settings) *cluster {
 			configuration.Memory.ObjectCache = objectCacheBytes
 			configuration.Memory.IndexCache = indexCacheBytes
 			options.Config = &configuration
+			options.DialWebhook = c.webhooks.Dialer("cluster")
 		},
 	})
 	c.Network.SetDefaultLink(memnet.Link{Delay: 100 * time.Microsecond})

@@ -74,7 +74,7 @@ func sleepInterval(name string, duration time.Duration) interval {
 
 // summary describes the operations that started in an interval. The percentile includes failures.
 type summary struct {
-	p99          time.Duration
+	p50, p99     time.Duration
 	failureCount int
 	successRate  float64 // per second
 }
@@ -92,7 +92,7 @@ func (g *generator) summarizeInterval(period interval) (result summary) {
 		}
 	}
 	slices.Sort(latencies)
-	result.p99 = latencies[len(latencies)*99/100]
+	result.p50, result.p99 = latencies[len(latencies)/2], latencies[len(latencies)*99/100]
 	result.successRate = float64(len(latencies)-result.failureCount) / period.end.Sub(period.start).Seconds()
 	return result
 }

@@ -7,6 +7,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 from cluster import AUXILIARY_SERVER, Cluster, check_result, check_setup, wait_until
 from copyscript import relay_bytes
@@ -41,12 +42,12 @@ def delay_requests(port: int, request_prefix: bytes, is_delayed: threading.Event
         yield listener.getsockname()[1]
 
 
-def start_step(cluster: Cluster, server: int, proxy_port: int, *arguments: str) -> subprocess.Popen[bytes]:
+def start_step(cluster: Cluster, server: int, proxy_port: int, *arguments: str, script_path: Path | None = None) -> subprocess.Popen[bytes]:
     """Starts skerry-copy with the profiles of an earlier run_commands, but reaches server through proxy_port."""
     config_path = cluster.directory / "proxy-profiles"
     config_path.write_text((cluster.directory / ".aws/config").read_text().replace(f":{cluster.get_port(server)}\n", f":{proxy_port}\n"))
     environment = {"PATH": os.environ["PATH"], "HOME": str(cluster.directory), "AWS_CONFIG_FILE": str(config_path), "AWS_EC2_METADATA_DISABLED": "true"}
-    script_path = find_source_file(cluster, "packaging/skerry-copy.py")
+    script_path = script_path or find_source_file(cluster, "packaging/skerry-copy.py")
     return subprocess.Popen(["python3", script_path, *arguments], env=environment, cwd=cluster.directory, stdout=subprocess.DEVNULL)
 
 

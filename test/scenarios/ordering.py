@@ -242,6 +242,33 @@ def test_skewed_client_without_prompt_retry(cluster: Cluster) -> None:
     check_result(responses[-1].is_success(), "a PUT with clock_offset=10 to succeed", count_responses(responses))
 
 
+def test_slow_refusals_exhaust_attempts_of_skewed_client(cluster: Cluster) -> None:
+    """A client whose clock is 10 s ahead and which retries at once must overwrite a key within the 3 attempts of the AWS SDKs.
+
+    The set has no quorum during the first 3.3 s of each attempt. The control is a client with a correct clock."""
+    cluster.start_cluster(4)
+
+    def put_during_outage(key: str, clock_offset: int) -> Response:
+        cluster.signal_servers([2, 3], signal.SIGSTOP)
+        resumption = threading.Timer(3.3, cluster.signal_servers, ([2, 3], signal.SIGCONT))
+        resumption.start()
+        response = cluster.send_request(Request("PUT", key, b"version 1", clock_offset=clock_offset))
+        resumption.join()
+        return response
+
+    for key, clock_offset, check in ("control", 0, check_setup), ("manifest", 10, check_result):
+        cluster.require_healthy()
+        cluster.put_object(key, b"version 0")
+        responses: list[Response] = []
+        while len(responses) < 3 and not any(response.is_success() for response in responses):
+            responses.append(put_during_outage(key, clock_offset))
+            time.sleep(0.5)
+        check_setup(
+            all(response.is_success() or b"signing time" in response.body for response in responses), "only refusals as late", count_responses(responses)
+        )
+        check(responses[-1].is_success(), f"a PUT with {clock_offset=} to succeed", count_responses(responses))
+
+
 def recreate_bucket(cluster: Cluster) -> None:
     cluster.require_success(Request("DELETE"), server=1)
     cluster.require_success(Request("PUT"), server=1)

@@ -12,6 +12,7 @@ import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from cluster import AUXILIARY_SERVER, Cluster, check_result, check_setup, count_responses, map_concurrently, parse_credentials, wait_until
 from copyscript import define_copy_script
@@ -23,6 +24,8 @@ COMPOSED_NAME, DECOMPOSED_NAME = "Jos\u00e9", "Jose\u0301"  # Unicode NFC, and N
 # This header of MinIO replaces a delay of 20 minutes, after which the step Switch trusts the result of Verify.
 OLD_MODIFICATION_TIME = {"x-minio-source-mtime": "2020-01-01T00:00:00Z"}
 REMOVED_SERVERS, ADDED_SERVERS = range(4), range(4, 8)
+# The previous release cannot load a policy with one of these. Each pattern matches only actions that it does not know.
+NEW_ACTIONS = ["s3:GetObjectVersion", "s3:DeleteObjectVersion", "s3:PutBucketVersioning", "s3:PutBucketPolicy", "s3:GetObjectVer*", "s3:DeleteBucketPol*"]
 
 
 def run_manual_step(cluster: Cluster, page: str, heading: str, **variables: str) -> subprocess.CompletedProcess[str]:
@@ -471,16 +474,25 @@ def test_rollback_disables_access_key(cluster: Cluster) -> None:
         result = cluster.run_command("key", "create", "--json", "--role", "read-write", "--policy", policy_path)
         return parse_credentials(result.stdout) if result.returncode == 0 else None
 
-    control_credentials, credentials = create_key("s3:GetObject"), create_key("s3:GetObject", "s3:PutEncryptionConfiguration")
-    if not credentials:
-        return
+    control_credentials = create_key("s3:GetObject")
     assert control_credentials, "`key create` refused the policy of the control"
-    cluster.require_success(Request("GET", "sample", **credentials))
+    accepted = {action: credentials for action in NEW_ACTIONS if (credentials := create_key("s3:GetObject", action))}
+    for credentials in accepted.values():
+        cluster.require_success(Request("GET", "sample", **credentials))
     cluster.binary = previous_binary
     cluster.restart_cluster()
     cluster.require_success(Request("GET", "sample", **control_credentials))
-    response = cluster.send_request(Request("GET", "sample", **credentials))
-    check_result(response.is_success(), "200 for a GET that the policy allows", response)
+    for action, credentials in accepted.items():
+        response = cluster.send_request(Request("GET", "sample", **credentials))
+        check_result(response.is_success(), f"200 for a GET that the policy with {action=} allows", response)
+
+    # Without these controls, an action that both releases know or both refuse would test nothing.
+    check_setup(not any(create_key(action) for action in NEW_ACTIONS), "the previous release to refuse each of NEW_ACTIONS", "a key")
+    cluster.binary = current_binary
+    cluster.restart_cluster()
+    cluster.require_command("upgrade", "finalize", "--yes")
+    refused_actions = [action for action in NEW_ACTIONS if not create_key(action)]
+    check_setup(not refused_actions, "a finalized cluster to accept each of NEW_ACTIONS", refused_actions)
 
 
 def test_conversion_leaves_plaintext_on_flash(cluster: Cluster) -> None:
@@ -548,17 +560,39 @@ def test_declare_lost_serves_stale_version(cluster: Cluster) -> None:
 
 
 def test_rotation_at_format_2_keeps_data_key(cluster: Cluster) -> None:
-    """A rotation of the encryption key must give new files a new data key, or be refused, also after format version 2. The control finalizes first."""
+    """A rotation of the encryption key must give new files a new data key, or be refused, at each step from format version 2 on."""
     current_binary, previous_binary = cluster.binary, build_commit(cluster, "0e13b4f")
-    for is_finalized, check in (True, check_setup), (False, check_result):
+
+    def rotate_key(binary: Path) -> bool:
+        """Returns whether the rotation was accepted. A refusal must not change cluster.yaml."""
+        cluster.binary, config = binary, cluster.config_path.read_text()
+        is_accepted = cluster.run_command("secret", "rotate", "encryption-key").returncode == 0
+        check_result(is_accepted or cluster.config_path.read_text() == config, "a refused rotation to leave cluster.yaml unchanged", "a change")
+        return is_accepted
+
+    for step in "finalized", "migrated", "stopped", "running", "previous release":
         cluster.binary = previous_binary
         cluster.start_cluster(4)
-        cluster.migrate_cluster(current_binary)
-        if is_finalized:
+        if step == "previous release":
+            check_setup(rotate_key(previous_binary), "commit 0e13b4f to accept the rotation", "a refusal")
+            cluster.restart_cluster()
+        if step == "running":  # These servers would keep their data keys at a restart.
+            check_result(not rotate_key(current_binary), "a refusal while the cluster has format version 2", "a rotation")
+        cluster.stop_servers(range(4), signal.SIGTERM)
+        if step == "stopped":
+            rotate_key(current_binary)
+        cluster.migrate_disks(current_binary)
+        cluster.start_servers(range(4))
+        cluster.require_healthy()
+        if step == "finalized":
             cluster.require_command("upgrade", "finalize", "--yes")
-        is_refused = cluster.run_command("secret", "rotate", "encryption-key").returncode != 0
-        cluster.restart_cluster()
+        if step in ("finalized", "migrated"):
+            check_setup(rotate_key(current_binary), f"the rotation to succeed at {step=}", "a refusal")
+            cluster.restart_cluster()
         cluster.put_object("sample.bam", os.urandom(2 * MIB))
         [path] = cluster.get_disk_path(0).rglob("*.container")
-        check(is_refused or re.search(r"[0-9a-f]{32}-\d+\.", path.name), "the number of a data key in the name of a new file", path.name)
+        check = check_setup if step == "finalized" else check_result
+        # Version 2 has only data key 0, and the first start after the migration adds key 1.
+        data_key_number = 2 if step in ("finalized", "migrated") else 1
+        check(re.search(rf"[0-9a-f]{{32}}-{data_key_number}\.", path.name), f"{data_key_number=} in the name of a new file at {step=}", path.name)
         cluster.destroy_cluster()

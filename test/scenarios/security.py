@@ -191,9 +191,9 @@ def test_retired_key_remains(cluster: Cluster) -> None:
 
 
 def test_deleted_small_object_stays_on_disk(cluster: Cluster) -> None:
-    """The content of a deleted object must leave the files of an idle disk, also if it is small. The control has 1 MiB."""
+    """The content of a deleted object must leave the files of an idle disk within `erasure_limit`, also if it is small. The control has 1 MiB."""
     cluster.environment["SKERRY_ENCRYPTION"] = "false"
-    cluster.start_cluster(4, extra_config="heal: {garbage_grace: 1s, tombstone_age: 5s}\n")
+    cluster.start_cluster(4, extra_config="heal: {garbage_grace: 1s, tombstone_age: 5s, erasure_limit: 20s}\n")
 
     def count_files_with(marker: bytes) -> int:
         file_count = 0

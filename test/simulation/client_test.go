@@ -19,6 +19,7 @@ import (
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/s3error"
+	"skerry/test/history/versions"
 )
 
 const (
@@ -48,6 +49,10 @@ type workload struct {
 	lifetime           context.Context
 	endLifetime        context.CancelFunc
 	activeBurstClients atomic.Int32
+	// hasChangedMode is set from the first request that may enable versioning.
+	hasChangedMode atomic.Bool
+	// hasLock is set once a request that enables object lock has been acknowledged.
+	hasLock atomic.Bool
 	// latestKey is the key of the latest write to start or be acknowledged.
 	latestKey atomic.Pointer[objectKey]
 	// reservedKey, if set, is a key that only a schedule may use, so that no overwrite conceals its result.
@@ -56,12 +61,14 @@ type workload struct {
 	mutex       sync.Mutex
 	contents    map[string][]byte    // by ETag
 	latestETags map[objectKey]string // candidates for If-Match
+	// knownVersions holds every version that a response has named, sorted by ID.
+	knownVersions map[objectKey][]versions.Version
 }
 
 func newWorkload(c *cluster, operations *history) *workload {
 	w := &workload{
 		cluster: c, history: operations, contentPool: make([]byte, contentPoolSize),
-		contents: map[string][]byte{}, latestETags: map[objectKey]string{},
+		contents: map[string][]byte{}, latestETags: map[objectKey]string{}, knownVersions: map[objectKey][]versions.Version{},
 	}
 	w.lifetime, w.endLifetime = context.WithCancel(context.Background())
 	_, _ = rand.NewChaCha8([32]byte{}).Read(w.contentPool) // It never fails.
@@ -110,6 +117,18 @@ func (w *workload) startClients() {
 	} else if w.plan.formatVersion != format.Newest {
 		w.clients.Go(w.newClient().finalizeDuringFaults)
 	}
+	if w.plan.versions != nil {
+		w.clients.Go(w.newClient().changeModes)
+	}
+	if w.plan.locks != nil {
+		w.clients.Go(w.newClient().changeLock)
+	}
+	if w.plan.packs != nil {
+		w.clients.Go(w.newPackClient().changePacks)
+	}
+	if w.plan.packs != nil && w.plan.packs.erasesDuringFaults {
+		w.clients.Go(w.newPackClient().eraseDuringFaults)
+	}
 	for range w.plan.clientCount {
 		w.clients.Go(w.newClient().sendRequests)
 	}
@@ -129,6 +148,15 @@ func (w *workload) startBurst(key objectKey, delay time.Duration, hasWrites bool
 		requests := []func(objectKey){c.getObject, c.statObject, c.listOneKey}
 		if hasWrites {
 			requests = []func(objectKey){c.statObject, c.putObject, c.putObject}
+		}
+		if w.plan.versions != nil {
+			requests = append(requests, c.readVersion, c.listVersionsOfKey)
+		}
+		if w.plan.versions != nil && hasWrites {
+			requests = append(requests, c.putObject, c.removeVersion, c.removeVersion)
+		}
+		if w.plan.locks != nil && hasWrites {
+			requests = append(requests, c.protectVersion, c.protectVersion, c.removeVersion)
 		}
 		w.clients.Go(func() {
 			clock.Sleep(w.lifetime, delay)
@@ -181,7 +209,13 @@ func (c *client) sendRequests() {
 		if c.random.drawBool(0.6) {
 			key = keys[popularity.Uint64()]
 		}
-		if reserved := c.reservedKey.Load(); reserved == nil || *reserved != key {
+		switch reserved := c.reservedKey.Load(); {
+		case reserved != nil && *reserved == key:
+		case c.plan.locks != nil && c.random.drawBool(0.2):
+			c.protectVersion(key)
+		case c.plan.versions != nil && c.random.drawBool(0.5):
+			c.sendVersionRequest(key)
+		default:
 			kinds[c.random.drawIndex(c.plan.requestWeights)].send(c, key)
 		}
 	}
@@ -215,10 +249,12 @@ func classifyError(err error) outcome {
 		return succeeded
 	case errors.Is(err, s3error.ErrPreconditionFailed):
 		return preconditionFailed
-	case errors.Is(err, s3error.ErrNoSuchKey):
+	case errors.Is(err, s3error.ErrNoSuchKey), errors.Is(err, s3error.ErrNoSuchVersion):
 		return noSuchKey
 	case errors.Is(err, s3error.ErrNoSuchBucket):
 		return noSuchBucket
+	case errors.Is(err, s3error.ErrObjectLocked):
+		return locked
 	case apierror.ClassifyError(err).Status < http.StatusInternalServerError, isInsufficientStorage(err):
 		return notApplied
 	case errors.Is(err, errNoServer), errors.Is(err, record.ErrOverloaded), errors.Is(err, record.ErrTooLate), errors.Is(err, extent.ErrNotDurable):
@@ -242,7 +278,8 @@ func (c *client) recordOperation(op operation, err error) {
 	if op.kind == readObject && isInsufficientStorage(err) {
 		c.reportViolation("availability: a read of key=%v was answered with 507: %v", op.key, err)
 	}
-	if op.outcome == succeeded && op.etag != absent {
+	c.rememberVersions(op)
+	if op.outcome == succeeded && op.etag != absent && (op.kind == readObject || op.kind == writeObject) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.latestETags[op.key] = op.etag
@@ -269,8 +306,11 @@ func (op operation) getCondition() object.Condition {
 	return object.Condition{IfMatch: op.ifMatch}
 }
 
+// mutation is a request that changes something. It returns the ID of the version that it has created, or those that it has removed.
+type mutation func(context.Context, *process) (versionIDs []string, err error)
+
 // sendMutation runs and records op. Like an SDK, it signs and sends it again if it is refused as late.
-func (c *client) sendMutation(name string, op operation, request func(context.Context, *process) error) error {
+func (c *client) sendMutation(name string, op operation, request mutation) error {
 	sendTime, hasPromptRetry := time.Now(), false
 	err := c.attemptMutation(name, op, request)
 	for attemptCount := 1; errors.Is(err, record.ErrTooLate) && c.bodyDelay == 0; attemptCount++ {
@@ -291,7 +331,7 @@ func (c *client) sendMutation(name string, op operation, request func(context.Co
 }
 
 // attemptMutation sends op once. It offers the injector the gateway or the key's holder as a target.
-func (c *client) attemptMutation(name string, op operation, request func(context.Context, *process) error) error {
+func (c *client) attemptMutation(name string, op operation, request mutation) error {
 	if op.call == (instant{}) {
 		op.call = c.takeInstant()
 	}
@@ -299,20 +339,23 @@ func (c *client) attemptMutation(name string, op operation, request func(context
 	op.transmission = c.newWriteTransmission(gateway, name, op)
 	op.processingTime = c.bodyDelay
 	targetsHolder := c.random.drawBool(0.75)
-	_, err := sendRequest(c, gateway, op.transmission, name, func(ctx context.Context, gateway *process) (struct{}, error) {
+	versionIDs, err := sendRequest(c, gateway, op.transmission, name, func(ctx context.Context, gateway *process) ([]string, error) {
 		target := gateway.host.index
 		if targetsHolder {
 			target = gateway.Records.FindHolder(gateway.Objects.LocateObject(op.key.getBucket(), op.key.String()))
 		}
 		c.latestKey.Store(&op.key)
 		offerEvent(c.writeStarts, target)
-		err := request(ctx, gateway)
+		versionIDs, err := request(ctx, gateway)
 		if err == nil {
 			c.latestKey.Store(&op.key)
 			offerEvent(c.acknowledgments, target)
 		}
-		return struct{}{}, err
+		return versionIDs, err
 	})
+	if err == nil {
+		op.versionIDs = versionIDs
+	}
 	c.recordOperation(op, err)
 	return err
 }

@@ -27,15 +27,17 @@ import (
 // time. One goroutine starts and stops hosts; any goroutine may use their processes.
 type cluster struct {
 	*trace
-	t              *testing.T
-	plan           *scenario
-	random         generator
-	config         *config.Config
-	network        *memnet.Network
-	hosts          []*host
-	layout         *topology.Tracker
-	hasRandomMoves atomic.Bool
-	isRecovering   atomic.Bool // no fault may start, which includes the delay of a layout
+	t       *testing.T
+	plan    *scenario
+	random  generator
+	config  *config.Config
+	network *memnet.Network
+	hosts   []*host
+	layout  *topology.Tracker
+	// installedLayouts has each value of layout after the first. The mutex of trace protects it.
+	installedLayouts []*topology.Topology
+	hasRandomMoves   atomic.Bool
+	isRecovering     atomic.Bool // no fault may start, which includes the delay of a layout
 	// background counts abandoned requests, fault timers and processes that are closing.
 	background sync.WaitGroup
 
@@ -134,7 +136,7 @@ func (c *cluster) startHost(h *host) {
 	p.runInProcess(func() {
 		p.Node, err = server.NewNode(server.NodeOptions{
 			Config: c.config, Self: h.index, Logger: c.newLogger(h.index), Listener: p.listener, Dial: c.newDialer(p),
-			CatchUpLimits: c.plan.catchUpLimits,
+			CatchUpLimits: c.plan.catchUpLimits, PackPolicy: c.plan.heal.Packs,
 			BeforeStart: func(node *server.Node) {
 				if c.plan.moves != nil {
 					c.followLayouts(p, node.Layout)
@@ -278,6 +280,10 @@ func (c *cluster) collectCounters(p *process) {
 		c.addCount("removedExtents", int(status.Space.RemovedExtents))
 		c.addCount("purgedTombstones", int(status.Space.PurgedTombstones))
 		c.addCount("expiredUploads", int(status.Space.ExpiredUploads))
+		if c.plan.packs != nil {
+			c.addCount("packs.swapsByServers", int(status.Packs.SwappedCount))
+			c.addCount("packs.removalsByServers", int(status.Packs.RemovedCount))
+		}
 	}
 }
 

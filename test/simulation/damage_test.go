@@ -40,6 +40,10 @@ func (in *injector) damageFiles(target *host, directory string, damage fileDamag
 	}
 	in.faults[target.index].hasBitRot = true
 	for _, path := range listFiles(target.fs, directory) {
+		// An interrupted update leaves a hard link to the identity file, whose damage needs an operator.
+		if strings.Contains(path, "/log/identity-") {
+			continue
+		}
 		for _, offset := range selectOffsets(target.fs, path) {
 			damage(target, path, int64(offset))
 		}

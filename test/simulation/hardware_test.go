@@ -19,7 +19,7 @@ import (
 	"skerry/internal/testutil/faultfs"
 )
 
-// firstHardwareSeed and all later seeds move servers to new machines during their faults.
+// The seeds from firstHardwareSeed to firstVersionSeed move servers to new machines during their faults.
 const firstHardwareSeed = 2_000_000
 
 // hardwareMove is one run of `skerry disk copy`. It omits the passes over the open disks, which only shorten the last.

@@ -42,6 +42,16 @@ const (
 	listPrefix   operationKind = "listPrefix"
 	createBucket operationKind = "createBucket"
 	deleteBucket operationKind = "deleteBucket"
+
+	readVersion    operationKind = "readVersion"
+	listVersions   operationKind = "listVersions"
+	removeVersions operationKind = "removeVersions"
+	tagVersion     operationKind = "tagVersion"
+	setVersioning  operationKind = "setVersioning"
+
+	setLock      operationKind = "setLock"
+	setRetention operationKind = "setRetention"
+	setLegalHold operationKind = "setLegalHold"
 )
 
 type outcome string
@@ -51,6 +61,7 @@ const (
 	preconditionFailed outcome = "preconditionFailed"
 	noSuchKey          outcome = "noSuchKey"
 	noSuchBucket       outcome = "noSuchBucket"
+	locked             outcome = "locked"
 	notApplied         outcome = "notApplied"
 	unknown            outcome = "unknown"
 	appliedUnanswered  outcome = "appliedUnanswered" // inferred by the checker
@@ -89,13 +100,16 @@ type operation struct {
 	// processingTime is how long the gateway works on a write before it can commit it.
 	processingTime time.Duration
 	writeLimits    // set by the checker
+	versionFields
+	lockFields
 }
 
 func (op operation) isCompletion() bool { return op.uploadCreation != instant{} }
 
 func (op operation) String() string {
 	return fmt.Sprintf("%s %v etag=%.8q ifMatch=%.8q ifAbsent=%t: %s, %s [%.6f, %.6f]",
-		op.kind, op.key, op.etag, op.ifMatch, op.ifAbsent, op.outcome, op.ending, op.call.elapsed.Seconds(), op.response.elapsed.Seconds())
+		op.kind, op.key, op.etag, op.ifMatch, op.ifAbsent, op.outcome, op.ending, op.call.elapsed.Seconds(), op.response.elapsed.Seconds()) +
+		op.formatVersions() + op.formatLock()
 }
 
 type history struct {
@@ -105,6 +119,8 @@ type history struct {
 	quorumPeriods []period
 	// serverClockError is the final result of getMajorityClockError.
 	serverClockError time.Duration
+	// isComplete is set once the versions of every key have been listed for the last time.
+	isComplete bool
 }
 
 func (h *history) addQuorumPeriod(added period) {
@@ -224,9 +240,32 @@ func convertOperations(operations []operation) (events []porcupine.Operation) {
 		case writeCounts[op.etag] == 1:
 			op.outcome, event.Return = appliedUnanswered, max(event.Call, firstSeen[op.etag])
 		}
+		if op.kind == writeObject && op.outcome != unknown && op.etag != absent && writeCounts[op.etag] == 1 {
+			event.Call = min(max(event.Call, findLatestPredecessorCall(operations, op)), event.Return)
+		}
 		events = append(events, event)
 	}
 	return events
+}
+
+// findLatestPredecessorCall returns a sequence number after which write, the only one with its ETag, has applied if that ETag was seen.
+// An operation that left the key with another ETag, and ended before one that saw this ETag began, precedes write.
+func findLatestPredecessorCall(operations []operation, write operation) (latestCall int64) {
+	isSuccessOnKey := func(op operation) bool {
+		return op.key == write.key && op.outcome == succeeded && (op.kind == readObject || op.kind == writeObject)
+	}
+	var lastSeen int64
+	for _, op := range operations {
+		if isSuccessOnKey(op) && (op.kind == readObject && op.etag == write.etag || op.kind == writeObject && op.ifMatch == write.etag) {
+			lastSeen = max(lastSeen, op.call.sequence)
+		}
+	}
+	for _, op := range operations {
+		if isSuccessOnKey(op) && op.etag != write.etag && op.response.sequence < lastSeen {
+			latestCall = max(latestCall, op.call.sequence)
+		}
+	}
+	return latestCall
 }
 
 // findUnexplained returns the first operation to end that is not in the longest partial linearization.

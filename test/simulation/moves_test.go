@@ -9,6 +9,8 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/testutil/testnode"
 )
@@ -72,6 +74,7 @@ func (c *cluster) followLayouts(p *process, tracker *topology.Tracker) {
 	random := c.random.forkGenerator()
 	tracker.AddPreparer(func(layout *topology.Topology) {
 		if c.layout.Install(layout) {
+			c.recordLayout(layout)
 			offerEvent(c.layoutChanges, p.host.index)
 		}
 		// The Tracker's mutex is held, and a goroutine that waits for a mutex stops the standard virtual clock.
@@ -83,6 +86,25 @@ func (c *cluster) followLayouts(p *process, tracker *topology.Tracker) {
 		for p.host.maxEpoch.Load() != 0 && layout.Epoch > p.host.maxEpoch.Load() && p.lifetime.Err() == nil {
 			time.Sleep(statusInterval)
 		}
+	})
+}
+
+func (c *cluster) recordLayout(layout *topology.Topology) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.installedLayouts = append(c.installedLayouts, layout)
+}
+
+// hasLeftSet reports whether key was foreign to its set in any layout after epoch.
+func (c *cluster) hasLeftSet(key record.Key, epoch uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.ContainsFunc(c.installedLayouts, func(layout *topology.Topology) bool {
+		if layout.Epoch <= epoch {
+			return false
+		}
+		role, _ := key.FindRole(layout)
+		return role == protocol.Foreign
 	})
 }
 

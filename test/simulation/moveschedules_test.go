@@ -61,6 +61,11 @@ func (in *injector) runMoveSchedule() {
 	m.source = in.drawGroup(holder, in.plan.DiskCount)
 	m.destination = in.listGroup(in.hosts[(holder.index+in.plan.DiskCount)%len(in.hosts)])
 	m.operator = m.newClient(m.destination[0])
+	if in.plan.versions != nil {
+		m.hasAuditedExtent = true
+		m.operator.addOlderVersions(m.key)
+		defer m.operator.downloadVersionsOfKey(m.key)
+	}
 	m.operator.putContent(m.key, 100)
 	for _, p := range in.listProcesses() {
 		p.runInProcess(p.Mover.Close)
@@ -122,6 +127,10 @@ func (m *directedMove) useKey(gateway *host) {
 	c := m.newClient(gateway)
 	c.timeout = time.Second
 	requests := []func(objectKey){c.statObject, c.listOneKey, c.putObject}
+	if m.plan.versions != nil {
+		m.operator.removeListedVersions(m.key, 0.3)
+		requests = append(requests, c.readVersion, c.listVersionsOfKey)
+	}
 	for _, index := range m.random.Perm(len(requests)) {
 		requests[index](m.key)
 	}
@@ -156,11 +165,14 @@ func (m *directedMove) rollBackFencedDisks() {
 
 func (m *directedMove) purgeDuringImport() {
 	_ = m.operator.moveSlots(m.key)
-	m.operator.removeObject(operation{kind: writeObject, key: m.key})
+	m.operator.deleteKey(m.key)
 	m.superviseHosts(100*time.Millisecond, nil)
 	_, _ = callServer(m.operator, "Purge", func(ctx context.Context, gateway *process) (int, error) {
 		return gateway.Replicas.Purge(ctx, m.listSets(gateway.host)[0], func(revisioned.Record) bool { return true })
 	})
+	if m.plan.versions != nil {
+		m.operator.listVersionsOfKey(m.key)
+	}
 	m.operator.listOneKey(m.key)
 	m.operator.statObject(m.key)
 }
@@ -176,7 +188,7 @@ func (m *directedMove) moveUnansweredWrite() {
 	m.load.clients.Go(func() { writer.putContent(m.key, 100) })
 	m.superviseHosts(100*time.Millisecond, nil)
 	m.operator.statObject(m.key)
-	m.operator.removeObject(operation{kind: writeObject, key: m.key})
+	m.operator.deleteKey(m.key)
 	_ = m.operator.moveSlots(m.key)
 	if m.random.drawBool(0.5) {
 		m.awaitImport()
@@ -192,7 +204,7 @@ func (m *directedMove) returnToOldImage() {
 	_ = m.operator.moveSlots(m.key)
 	m.startMovers()
 	m.waitUntilSettled()
-	m.operator.removeObject(operation{kind: writeObject, key: m.key})
+	m.operator.deleteKey(m.key)
 	_ = m.operator.moveSlots(m.key)
 	m.waitUntilSettled()
 	m.rollBackHost(m.source[0], image)
@@ -218,7 +230,7 @@ func (m *directedMove) moveDuringUpload() {
 // completeDuringMove creates an object, of which the source has no record, from a part in the source.
 func (m *directedMove) completeDuringMove() {
 	m.hasAuditedExtent = true
-	m.operator.removeObject(operation{kind: writeObject, key: m.key})
+	m.operator.deleteKey(m.key)
 	content, partETag := m.operator.drawContent(100)
 	upload, err := callServer(m.operator, "PutPart", func(ctx context.Context, gateway *process) (codec.Upload, error) {
 		upload, err := gateway.Uploads.CreateUpload(ctx, multipart.CreateUploadRequest{Bucket: m.key.getBucket(), Key: m.key.String()})
@@ -242,9 +254,18 @@ func (m *directedMove) completeDuringMove() {
 
 // checkExtentsInOwner requires that the key was imported. Nothing heals an extent in its former set.
 func (m *directedMove) checkExtentsInOwner() {
+	m.checkExtentsOfVersion("")
+	if m.plan.versions != nil {
+		for _, listed := range m.operator.listAllVersions(m.key, m.key.String(), maxPageSize) {
+			m.checkExtentsOfVersion(listed.VersionID)
+		}
+	}
+}
+
+func (m *directedMove) checkExtentsOfVersion(versionID string) {
 	_, _ = callServer(m.operator, "ListExtents", func(ctx context.Context, gateway *process) ([]extent.Extent, error) {
 		key := gateway.Objects.LocateObject(m.key.getBucket(), m.key.String())
-		value, err := gateway.Records.Get(ctx, key, true)
+		value, err := gateway.Objects.ReadVersion(ctx, m.key.getBucket(), m.key.String(), versionID, true)
 		if err != nil {
 			return nil, err
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/extent/localshard"
+	"skerry/internal/format/recordname"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -47,7 +48,7 @@ func isHealthy(status *health.ClusterStatus) bool { return status.State == healt
 // checkHealthy waits for the state healthy, and then checks that the revisions
 // committed before the wait would survive the loss of any ParityCount disks.
 func (in *injector) checkHealthy() bool {
-	revisions := in.listCommittedRevisions()
+	epoch, revisions := in.getLayout().Epoch, in.listCommittedRevisions()
 	isRecovered := func(status *health.ClusterStatus) bool {
 		in.replaceUnreadableDisks(status)
 		return isHealthy(status)
@@ -55,7 +56,7 @@ func (in *injector) checkHealthy() bool {
 	if !in.waitForStatus(isRecovered) {
 		return false
 	}
-	in.checkShards(revisions, in.isDurable)
+	in.checkShards(revisions, epoch, in.isDurable)
 	return true
 }
 
@@ -68,7 +69,7 @@ func (in *injector) isDurable(dataShards int, lacking []int) bool {
 
 // checkFullRedundancy sweeps an idle cluster, after which every disk must hold an intact shard of everything.
 func (c *cluster) checkFullRedundancy() {
-	revisions := c.listCommittedRevisions()
+	epoch, revisions := c.getLayout().Epoch, c.listCommittedRevisions()
 	for _, p := range c.listProcesses() {
 		p.runInProcess(func() {
 			if _, err := p.Healer.StartSweep(heal.SweepRequest{}); err != nil {
@@ -77,7 +78,7 @@ func (c *cluster) checkFullRedundancy() {
 		})
 	}
 	if c.waitForStatus(func(status *health.ClusterStatus) bool { return isHealthy(status) && status.Healing.PendingSweeps == 0 }) {
-		c.checkShards(revisions, func(_ int, lacking []int) bool { return len(lacking) == 0 })
+		c.checkShards(revisions, epoch, func(_ int, lacking []int) bool { return len(lacking) == 0 })
 	}
 }
 
@@ -151,8 +152,8 @@ func (c *cluster) auditShards(revisions map[record.Key]revisioned.Record, isSuff
 	return findings
 }
 
-// checkShards reports the findings of auditShards in a cluster whose state is healthy.
-func (c *cluster) checkShards(revisions map[record.Key]revisioned.Record, isSufficient func(dataShards int, lacking []int) bool) {
+// checkShards reports the findings of auditShards in a cluster whose state is healthy. revisions were listed at the layout with epoch.
+func (c *cluster) checkShards(revisions map[record.Key]revisioned.Record, epoch uint64, isSufficient func(dataShards int, lacking []int) bool) {
 	findings := c.auditShards(revisions, isSufficient)
 	if len(findings) == 0 {
 		return
@@ -160,6 +161,8 @@ func (c *cluster) checkShards(revisions map[record.Key]revisioned.Record, isSuff
 	// The shards of a revision that was replaced in the meantime may be gone.
 	current := c.listCommittedRevisions()
 	maps.DeleteFunc(findings, func(key record.Key, _ string) bool { return current[key].Revision != revisions[key].Revision })
+	// A row keeps its revision when its slot leaves and returns, so the one that is being imported now is not the listed one.
+	maps.DeleteFunc(findings, func(key record.Key, _ string) bool { return recordname.IsRow(key.Name) && c.hasLeftSet(key, epoch) })
 	for key, finding := range findings {
 		c.reportViolation("redundancy: state is healthy, but for set=%d key=%q revision=%v %s", key.Set, key.Name, revisions[key].Revision, finding)
 	}

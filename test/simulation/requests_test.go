@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/md5"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"skerry/internal/object/codec"
 	"skerry/internal/object/multipart"
 	"skerry/internal/object/s3error"
+	"skerry/test/history/versions"
 )
 
 type requestKind struct {
@@ -67,6 +69,8 @@ func (c *client) drawSize() int {
 	switch percentile := c.random.IntN(100); {
 	case percentile < 2:
 		return 0
+	case percentile < 60 && c.plan.packs != nil:
+		return c.drawMemberSize()
 	case percentile < 82 || !c.plan.hasExtents:
 		return 8 + c.random.IntN(1500)
 	case percentile < 99:
@@ -89,15 +93,16 @@ func (c *client) putContent(key objectKey, size int) {
 
 func (c *client) storeObject(op operation, content []byte) {
 	key := op.key
-	op.hasBody = len(content) > 0
-	_ = c.sendMutation("PutObject", op, func(ctx context.Context, gateway *process) error {
+	protection := c.drawProtection(key)
+	op.hasBody, op.protection = len(content) > 0, c.convertProtection(protection)
+	_ = c.sendMutation("PutObject", op, func(ctx context.Context, gateway *process) ([]string, error) {
 		body := newBody(content)
 		half := len(content) / 2
 		body.Reader = io.MultiReader(bytes.NewReader(content[:half]), findBodyGap(ctx), delayReader(c.bodyDelay), bytes.NewReader(content[half:]))
-		_, err := gateway.Objects.PutObject(ctx, object.PutRequest{
-			Bucket: key.getBucket(), Key: key.String(), Body: body, Condition: op.getCondition(),
+		info, err := gateway.Objects.PutObject(ctx, object.PutRequest{
+			Bucket: key.getBucket(), Key: key.String(), Body: body, Condition: op.getCondition(), Protection: protection,
 		})
-		return err
+		return []string{info.VersionID}, err
 	})
 }
 
@@ -105,8 +110,15 @@ func (c *client) deleteObject(key objectKey) { c.removeObject(c.newWrite(key, ab
 
 func (c *client) removeObject(op operation) {
 	key := op.key
-	_ = c.sendMutation("DeleteObject", op, func(ctx context.Context, gateway *process) error {
-		return gateway.Objects.DeleteObject(ctx, key.getBucket(), key.String(), op.getCondition())
+	_ = c.sendMutation("DeleteObject", op, func(ctx context.Context, gateway *process) ([]string, error) {
+		entry := object.DeleteEntry{Key: key.String(), Condition: op.getCondition()}
+		if usesBundle := c.plan.versions != nil && key.index == 1; usesBundle {
+			entries := []object.DeleteEntry{entry}
+			results, err := gateway.Objects.DeleteObjects(ctx, key.getBucket(), entries, runStepAtOnce)
+			return []string{entries[0].Deleted.VersionID}, cmp.Or(append(results, err)...)
+		}
+		deletion, err := gateway.Objects.DeleteVersion(ctx, key.getBucket(), entry)
+		return []string{deletion.VersionID}, err
 	})
 }
 
@@ -115,7 +127,7 @@ func (c *client) statObject(key objectKey) {
 	info, err := callServer(c, "StatObject", func(ctx context.Context, gateway *process) (codec.Info, error) {
 		return gateway.Objects.StatObject(ctx, key.getBucket(), key.String())
 	})
-	c.recordOperation(operation{kind: readObject, key: key, etag: info.ETag, call: call}, err)
+	c.recordRead(operation{kind: readObject, key: key, call: call}, info, err)
 }
 
 // bodyVerifier compares a download, which may end early, with the expected bytes.
@@ -132,21 +144,27 @@ func (v *bodyVerifier) Write(data []byte) (int, error) {
 }
 
 func (c *client) getObject(key objectKey) {
+	c.downloadVersion(operation{kind: readObject, key: key}, "")
+}
+
+// downloadVersion runs and records op. An empty versionID selects the current version.
+func (c *client) downloadVersion(op operation, versionID string) {
+	key := op.key
 	// The size of the object is not known yet, so a range is drawn as fractions of it.
 	skippedFraction, readFraction := 0.0, 1.0
 	if !c.mustSucceed && c.random.drawBool(0.5) {
 		skippedFraction, readFraction = c.random.Float64(), c.random.Float64()
 	}
-	call := c.takeInstant()
-	etag, err := callServer(c, "GetObject", func(ctx context.Context, gateway *process) (string, error) {
-		found, err := gateway.Objects.GetObject(ctx, object.GetRequest{Bucket: key.getBucket(), Key: key.String()})
+	op.call = c.takeInstant()
+	info, err := callServer(c, "GetObject", func(ctx context.Context, gateway *process) (codec.Info, error) {
+		found, err := gateway.Objects.GetObject(ctx, object.GetRequest{Bucket: key.getBucket(), Key: key.String(), VersionID: versionID})
 		if err != nil {
-			return absent, err
+			return found.Info, ignoreDeleteMarker(err)
 		}
 		expected := c.getContent(found.ETag)
 		if found.Size != int64(len(expected)) {
 			c.reportViolation("content: key=%v etag=%s has size=%d, expected %d", key, found.ETag, found.Size, len(expected))
-			return found.ETag, nil
+			return found.Info, nil
 		}
 		found.Offset = int64(skippedFraction * float64(found.Size))
 		found.Length = int64(readFraction * float64(found.Size-found.Offset))
@@ -154,9 +172,9 @@ func (c *client) getObject(key objectKey) {
 		if err = found.WriteBody(ctx, &verifier); verifier.hasMismatch || err == nil && len(verifier.remaining) > 0 {
 			c.reportViolation("content: key=%v etag=%s offset=%d length=%d has wrong bytes", key, found.ETag, found.Offset, found.Length)
 		}
-		return found.ETag, err
+		return found.Info, err
 	})
-	c.recordOperation(operation{kind: readObject, key: key, etag: etag, call: call}, err)
+	c.recordRead(op, info, err)
 }
 
 func (c *client) listObjects(key objectKey) {
@@ -237,15 +255,23 @@ func (c *client) uploadDuringBucketRecreation(key objectKey) {
 }
 
 func (c *client) createBucket(key objectKey) {
-	_ = c.sendMutation("CreateBucket", operation{kind: createBucket, key: key}, func(ctx context.Context, gateway *process) error {
-		return gateway.Buckets.CreateBucket(ctx, key.getBucket())
+	_ = c.sendMutation("CreateBucket", operation{kind: createBucket, key: key}, func(ctx context.Context, gateway *process) ([]string, error) {
+		return nil, gateway.Buckets.CreateBucket(ctx, key.getBucket())
 	})
+	if c.plan.versions != nil && key.group == temporaryGroup && c.random.drawBool(0.7) {
+		_ = c.setMode(key, versions.Enabled)
+	}
 }
 
 // deleteBucket empties the bucket and deletes it, often while a second client writes to it.
 func (c *client) deleteBucket(key objectKey) {
 	for index := range keysPerGroup {
-		c.deleteObject(objectKey{key.group, index})
+		// A deletion without an ID leaves a marker, which must keep the bucket.
+		if c.plan.versions != nil && c.random.drawBool(0.8) {
+			c.removeListedVersions(objectKey{key.group, index}, 1)
+		} else {
+			c.deleteObject(objectKey{key.group, index})
+		}
 	}
 	if c.random.drawBool(0.5) {
 		writer, finished := c.newClient(), make(chan struct{})
@@ -255,8 +281,12 @@ func (c *client) deleteBucket(key objectKey) {
 		})
 		defer func() { <-finished }()
 	}
-	_ = c.sendMutation("DeleteBucket", operation{kind: deleteBucket, key: key}, func(ctx context.Context, gateway *process) error {
-		return gateway.Buckets.DeleteBucket(ctx, key.getBucket())
+	c.sendBucketDeletion(key)
+}
+
+func (c *client) sendBucketDeletion(key objectKey) {
+	_ = c.sendMutation("DeleteBucket", operation{kind: deleteBucket, key: key}, func(ctx context.Context, gateway *process) ([]string, error) {
+		return nil, gateway.Buckets.DeleteBucket(ctx, key.getBucket())
 	})
 }
 
@@ -265,8 +295,9 @@ func (c *client) uploadParts(key objectKey) {
 	if !c.plan.hasExtents {
 		return
 	}
+	protection := c.drawProtection(key)
 	upload, err := callServer(c, "CreateUpload", func(ctx context.Context, gateway *process) (codec.Upload, error) {
-		return gateway.Uploads.CreateUpload(ctx, multipart.CreateUploadRequest{Bucket: key.getBucket(), Key: key.String()})
+		return gateway.Uploads.CreateUpload(ctx, multipart.CreateUploadRequest{Bucket: key.getBucket(), Key: key.String(), Protection: protection})
 	})
 	if err != nil {
 		return
@@ -305,7 +336,7 @@ func (c *client) uploadParts(key objectKey) {
 		return
 	}
 	op := c.newWrite(key, fmt.Sprintf("%x-%d", md5.Sum(sums), len(sizes)))
-	op.uploadCreation = uploadCreation
+	op.uploadCreation, op.protection = uploadCreation, c.convertProtection(protection)
 	c.setContent(op.etag, content)
 	c.completeUpload(op, request)
 }
@@ -315,9 +346,9 @@ func (c *client) uploadParts(key objectKey) {
 func (c *client) completeUpload(op operation, request multipart.CompleteRequest) {
 	op.call, request.Condition = c.takeInstant(), op.getCondition()
 	for attempt := range 2 {
-		err := c.sendMutation("CompleteUpload", op, func(ctx context.Context, gateway *process) error {
-			_, err := gateway.Uploads.CompleteUpload(ctx, request)
-			return err
+		err := c.sendMutation("CompleteUpload", op, func(ctx context.Context, gateway *process) ([]string, error) {
+			info, err := gateway.Uploads.CompleteUpload(ctx, request)
+			return []string{info.VersionID}, err
 		})
 		if attempt == 0 {
 			c.checkUploadExists(op.key, err)

@@ -26,6 +26,9 @@ type scenario struct {
 	formatVersion format.Version
 	moves         *movePlan // nil if no slot moves
 	movesHardware bool
+	versions      *versionPlan // nil if no bucket has versions
+	locks         *lockPlan    // nil if no bucket has object lock
+	packs         *packPlan    // nil if nothing is packed
 
 	maxFsyncLatency    time.Duration
 	checkpointKeyCount int
@@ -106,7 +109,8 @@ func newScenario(seed uint64, random generator) *scenario {
 	}
 	if *forcedSchedule != "" {
 		plan.scheduleIndex = slices.IndexFunc(listSchedules(), func(s schedule) bool { return s.name == *forcedSchedule })
-		if plan.scheduleIndex < 0 && (seed < firstMoveSeed || findForcedMoveSchedule() < 0) {
+		if plan.scheduleIndex < 0 && findForcedVersionSchedule() < 0 && findForcedPackSchedule() < 0 &&
+			*forcedSchedule != lateReleaseSchedule && (seed%firstVersionSeed < firstMoveSeed || findForcedMoveSchedule() < 0) {
 			panic(fmt.Sprintf("unknown schedule=%q", *forcedSchedule))
 		}
 	}
@@ -129,12 +133,21 @@ func newScenario(seed uint64, random generator) *scenario {
 		plan.requestWeights = append(plan.requestWeights, kind.weight*drawElement(random, 1, 3, 9))
 	}
 	plan.faultWeights[0]++ // The total must be positive.
-	if seed >= firstHardwareSeed {
+	if seed%firstVersionSeed >= firstHardwareSeed {
 		plan.movesHardware = true
 		plan.formatVersion = format.Newest
 	}
-	if seed >= firstMoveSeed && (!plan.movesHardware || random.drawBool(0.1)) {
+	if seed%firstVersionSeed >= firstMoveSeed && (!plan.movesHardware || random.drawBool(0.1)) {
 		plan.addMoves(random)
+	}
+	if seed%firstPackSeed >= firstVersionSeed {
+		plan.addVersions(random)
+	}
+	if seed%firstPackSeed >= firstLockSeed {
+		plan.addLocks(random)
+	}
+	if seed >= firstPackSeed {
+		plan.addPacks(random)
 	}
 	return plan
 }

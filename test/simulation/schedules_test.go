@@ -39,11 +39,20 @@ func listSchedules() []schedule {
 }
 
 func (in *injector) runSchedule() {
-	schedules := listSchedules()
-	if in.plan.scheduleIndex >= len(schedules) || in.hasViolation() || !in.waitForRecovery() {
+	schedules, index := listSchedules(), in.plan.scheduleIndex
+	if in.plan.versions != nil && in.plan.versions.scheduleIndex >= 0 {
+		schedules, index = listVersionSchedules(), in.plan.versions.scheduleIndex
+	}
+	if in.plan.locks != nil && in.plan.locks.hasSchedule {
+		schedules, index = []schedule{{name: lateReleaseSchedule, run: (*injector).renewHoldBeforeLateRelease}}, 0
+	}
+	if in.plan.packs != nil && in.plan.packs.scheduleIndex >= 0 {
+		schedules, index = listPackSchedules(), in.plan.packs.scheduleIndex
+	}
+	if index >= len(schedules) || in.hasViolation() || !in.waitForRecovery() {
 		return
 	}
-	selected := schedules[in.plan.scheduleIndex]
+	selected := schedules[index]
 	in.superviseHosts(0, nil) // notices the hosts that have caught up
 	in.logEvent("schedule %s", selected.name)
 	in.addCount("schedule."+selected.name, 1)
@@ -119,6 +128,9 @@ func (in *injector) overtakeSlowWrite() {
 func (c *client) startWrites(key objectKey) {
 	for range 3 {
 		send := drawElement(c.random, c.putObject, c.putObject, c.deleteObject)
+		if c.plan.versions != nil && c.random.drawBool(0.2) {
+			send = c.removeVersion
+		}
 		c.clients.Go(func() { send(key) })
 	}
 }
@@ -152,6 +164,9 @@ func (in *injector) replaceDisksAfterPurge() {
 	for _, key := range in.load.listKeys(0)[:keysPerGroup] {
 		operator.putObject(key)
 		operator.deleteObject(key)
+		if in.plan.versions != nil {
+			operator.removeListedVersions(key, drawElement(in.random, 0.5, 1))
+		}
 	}
 	in.superviseHosts(100*time.Millisecond, nil)
 	for set := range in.config.Topology.Sets {

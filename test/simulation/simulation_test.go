@@ -36,6 +36,10 @@ func TestSimulation(t *testing.T) {
 // TestSimulationWithMoves runs one short scenario. scripts/simulate.sh runs the others.
 func TestSimulationWithMoves(t *testing.T) { checkSeed(t, firstMoveSeed+5) }
 
+func TestSimulationWithVersions(t *testing.T) { checkSeed(t, firstVersionSeed) }
+
+func TestSimulationWithObjectLock(t *testing.T) { checkSeed(t, firstLockSeed) }
+
 func checkSeed(t *testing.T, seed uint64) {
 	random := newGenerator(seed)
 	plan, events, operations := newScenario(seed, random), &trace{counters: map[string]int{}}, &history{}
@@ -59,7 +63,11 @@ func checkSeed(t *testing.T, seed uint64) {
 		summary += fmt.Sprintf(" %s=%d", name, events.counters[name])
 	}
 	t.Log(summary)
-	for _, violation := range append(events.violations, operations.checkConsistency()...) {
+	checkHistory := operations.checkConsistency
+	if plan.versions != nil {
+		checkHistory = operations.checkVersions
+	}
+	for _, violation := range append(events.violations, checkHistory()...) {
 		t.Errorf("VIOLATION %s", violation)
 	}
 	if t.Failed() {
@@ -80,6 +88,19 @@ func runScenario(c *cluster, operations *history) {
 	verifier.mustSucceed = true
 	verifier.createBucket(objectKey{})
 
+	if c.plan.packs != nil {
+		c.logEvent("packs %+v", *c.plan.packs)
+		verifier.preparePacks()
+	}
+	if c.plan.versions != nil {
+		c.logEvent("versions %+v", *c.plan.versions)
+		verifier.prepareVersions()
+		defer verifier.listFinalVersions()
+	}
+	if c.plan.locks != nil {
+		c.logEvent("locks %+v", *c.plan.locks)
+		verifier.prepareLock()
+	}
 	if c.plan.moves != nil {
 		c.logEvent("moves %+v", *c.plan.moves)
 		verifier.prepareMoves()
@@ -100,7 +121,20 @@ func runScenario(c *cluster, operations *history) {
 	for _, key := range load.listKeys(temporaryGroup) {
 		verifier.getObject(key)
 	}
+	if c.plan.packs != nil {
+		faults.verifyPacks(verifier)
+	}
+	if c.plan.versions != nil {
+		faults.verifyVersionsAfterCollection(verifier)
+	}
 	c.checkFullRedundancy()
+	if c.plan.versions != nil {
+		verifier.verifyUsage()
+	}
+	if c.plan.versions != nil && c.plan.versions.endsEmpty {
+		faults.verifyRemovalOfEverything(verifier)
+		return
+	}
 
 	for group := range slices.Chunk(c.hosts, c.plan.DiskCount) {
 		faults.loseParityCount(group)
@@ -110,6 +144,9 @@ func runScenario(c *cluster, operations *history) {
 	}
 	verifier.putObject(objectKey{})
 	verifier.listObjects(objectKey{})
+	if c.plan.versions != nil {
+		verifier.downloadAllVersions()
+	}
 }
 
 // finalizeAfterRecovery requires finalizing to succeed. That needs a disk on every server, and undetected

@@ -131,19 +131,27 @@ func (s groupState) listSuccessors(op *operation) (successors []any) {
 	}
 }
 
+// effect has the finalityTime of an operation, because the order of pending covers only its other limit.
+type effect struct {
+	kind         operationKind
+	key          objectKey
+	etag         string
+	ifAbsent     bool
+	finalityTime time.Duration
+}
+
 // applyOnePending returns the states that one pending operation produces from one of states.
 // Of several with the same effect, it applies the one that is least likely to be needed later.
 func applyOnePending(states []groupState) (successors []groupState) {
 	for _, state := range states {
-		var effects []operation
+		var effects []effect
 		for _, op := range state.pending {
-			effect := operation{kind: op.kind, key: op.key, etag: op.etag, ifAbsent: op.ifAbsent}
-			effect.finalityTime = op.finalityTime // The order of pending covers only the other limit.
-			if !state.meetsCondition(op) || slices.Contains(effects, effect) {
+			own := effect{kind: op.kind, key: op.key, etag: op.etag, ifAbsent: op.ifAbsent, finalityTime: op.finalityTime}
+			if !state.meetsCondition(op) || slices.Contains(effects, own) {
 				continue
 			}
 			if next, isAllowed := state.applyOperation(op); isAllowed && !next.hasSameContents(state) {
-				successors, effects = append(successors, next), append(effects, effect)
+				successors, effects = append(successors, next), append(effects, own)
 			}
 		}
 	}

@@ -11,9 +11,9 @@ import (
 func (c *client) putUnconditionally(key objectKey) {
 	content, etag := c.drawContent(100)
 	op := operation{kind: writeObject, key: key, etag: etag}
-	_ = c.sendMutation("PutObject", op, func(ctx context.Context, gateway *process) error {
-		_, err := gateway.Objects.PutObject(ctx, object.PutRequest{Bucket: key.getBucket(), Key: key.String(), Body: newBody(content)})
-		return err
+	_ = c.sendMutation("PutObject", op, func(ctx context.Context, gateway *process) ([]string, error) {
+		info, err := gateway.Objects.PutObject(ctx, object.PutRequest{Bucket: key.getBucket(), Key: key.String(), Body: newBody(content)})
+		return []string{info.VersionID}, err
 	})
 }
 

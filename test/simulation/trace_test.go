@@ -57,8 +57,10 @@ func (t *trace) reportViolation(format string, arguments ...any) {
 	t.violations = append(t.violations, fmt.Sprintf(format, arguments...))
 }
 
-func (t *trace) hasViolation() bool {
+func (t *trace) hasViolation() bool { return t.countViolations() > 0 }
+
+func (t *trace) countViolations() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return len(t.violations) > 0
+	return len(t.violations)
 }

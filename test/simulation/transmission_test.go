@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -64,7 +65,7 @@ func (c *client) newWriteTransmission(gateway *process, name string, op operatio
 	sent.clockSkew = c.clockSkew
 	sent.signature = sendtime.Signature{
 		Time:        c.startTime.Add(sent.sendTime + c.clockSkew).Truncate(time.Second),
-		Fingerprint: xxh3.HashString(fmt.Sprint(name, op.key.getBucket(), op.key, op.etag, op.getCondition())),
+		Fingerprint: xxh3.HashString(fmt.Sprint(name, op.key.getBucket(), op.key, op.etag, op.getCondition()) + strings.Join(op.versionIDs, "") + op.sourceID + op.tag + string(op.mode) + op.formatLock()),
 		Client:      "simulation", // All clients share one access key.
 	}
 	return sent

@@ -77,7 +77,7 @@ func (l *peakLoad) startOperation(ctx context.Context, name string, rate float64
 		for clock.Sleep(ctx, time.Duration(arrivals.ExpFloat64()/rate*float64(time.Second))) {
 			random := rand.New(rand.NewPCG(arrivals.Uint64(), 0))
 			l.requests.Go(func() {
-				gateway := l.gateways[random.IntN(len(l.gateways))]
+				gateway := selectBalancedGateway(l.gateways, random)
 				startTime := time.Now()
 				err := execute(gateway, random)
 				for attempt := 1; attempt < maxAttempts && isRetryable(err); attempt++ {

@@ -1,9 +1,12 @@
 package transfer
 
 import (
+	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -12,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"skerry/internal/base/fair"
+	"skerry/internal/base/histogram"
 	"skerry/internal/base/worker"
 	"skerry/internal/object"
 	"skerry/internal/object/multipart"
@@ -23,8 +27,9 @@ import (
 
 var (
 	uploadCount      = flag.Int("uploads", 32, "concurrent uploads")
+	roundCount       = flag.Int("rounds", 4, "repetitions of TestDownloads")
 	uploadMiB        = flag.Int64("upload-mib", 96, "size of each upload")
-	partConcurrency  = flag.Int("part-concurrency", 1, "parts that each multipart upload sends at once")
+	partConcurrency  = flag.Int("part-concurrency", 1, "parts that each client sends or requests at once")
 	clientRate       = flag.Float64("client-rate", 500e6, "bytes per second of each client; one core computes MD5 at the default")
 	streamBuffersMiB = flag.Int64("stream-buffers-mib", 2048, "memory.stream_buffers of each server")
 )
@@ -50,12 +55,7 @@ func TestConcurrentPuts(t *testing.T) {
 	})
 }
 
-func TestMultipartUploads(t *testing.T) {
-	measureUploads(t, func(c *cluster, index int, key string) error {
-		_, err := c.selectGateway(index).Uploads.CompleteUpload(t.Context(), c.uploadParts(index, key))
-		return err
-	})
-}
+func TestMultipartUploads(t *testing.T) { measureUploads(t, (*cluster).uploadMultipart) }
 
 func (c *cluster) uploadParts(index int, key string) multipart.CompleteRequest {
 	ctx := fair.WithOwner(c.t.Context(), fair.HashAccessKey("uploads"))
@@ -70,12 +70,51 @@ func (c *cluster) uploadParts(index int, key string) multipart.CompleteRequest {
 	return multipart.CompleteRequest{UploadRef: created.UploadRef, Parts: parts}
 }
 
+// TestDownloads reads new objects in each round, because the disks of their groups are random and decide a tenth of the rate.
+func TestDownloads(t *testing.T) {
+	runCluster(t, testnode.Options{ServerCount: serverCount}, func(c *cluster) {
+		for range *roundCount {
+			c.SetDisksInstant(true)
+			keys := c.generateKeys("upload", 0, *uploadCount)
+			worker.RunConcurrently(keys, len(keys), func(index int, key string) { assert.NoError(t, c.uploadMultipart(index, key)) })
+			time.Sleep(10 * time.Second)
+			c.SetDisksInstant(false)
+			c.measureTransfers("downloads", keys, (*cluster).downloadObject)
+		}
+	})
+}
+
+func (c *cluster) uploadMultipart(index int, key string) error {
+	_, err := c.selectGateway(index).Uploads.CompleteUpload(c.t.Context(), c.uploadParts(index, key))
+	return err
+}
+
+// downloadObject requests the whole object, or with -part-concurrency each part as a range, as the AWS CLI does.
+func (c *cluster) downloadObject(index int, key string) error {
+	if *partConcurrency == 1 {
+		return c.downloadRange(index, key, nil)
+	}
+	errs := make([]error, *uploadMiB<<20/partSize)
+	worker.RunConcurrently(errs, *partConcurrency, func(offset int, _ error) {
+		errs[offset] = c.downloadRange(index+offset, key, &object.Range{First: int64(offset) * partSize, Last: int64(offset+1)*partSize - 1})
+	})
+	return errors.Join(errs...)
+}
+
+func (c *cluster) downloadRange(index int, key string, byteRange *object.Range) error {
+	found, err := c.selectGateway(index).Objects.GetObject(c.t.Context(), object.GetRequest{Bucket: bucket, Key: key, Range: byteRange})
+	if err != nil {
+		return err
+	}
+	return found.WriteBody(c.t.Context(), io.Discard)
+}
+
 // TestCopyAndCompletion measures the two operations that read and write an object again.
 func TestCopyAndCompletion(t *testing.T) {
 	runCluster(t, testnode.Options{ServerCount: serverCount}, func(c *cluster) {
 		const runningCount = serverCount - 2
 		data, keys := c.loadSet(0, 1000, 1), c.generateKeys("upload", 0, 3)
-		_, err := c.Nodes[0].Uploads.CompleteUpload(t.Context(), c.uploadParts(0, keys[0]))
+		_, err := c.Nodes[0].Uploads.CompleteUpload(c.t.Context(), c.uploadParts(0, keys[0]))
 		assert.NoError(t, err)
 		completion := c.uploadParts(0, keys[1])
 		c.enableDelays()
@@ -83,7 +122,7 @@ func TestCopyAndCompletion(t *testing.T) {
 		defer stop()
 		c.measureTransfers("copy", keys[2:], func(c *cluster, _ int, key string) error {
 			request := object.CopyRequest{Bucket: bucket, Key: key, Source: object.CopySource{Bucket: bucket, Key: keys[0]}}
-			_, err := c.Nodes[0].Objects.CopyObject(t.Context(), request)
+			_, err := c.Nodes[0].Objects.CopyObject(c.t.Context(), request)
 			return err
 		})
 		t.Logf("peak load: %s", load.takeLatencies())
@@ -94,7 +133,7 @@ func TestCopyAndCompletion(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		load.takeLatencies()
 		c.measureTransfers("completion", keys[1:2], func(c *cluster, _ int, _ string) error {
-			_, err := c.Nodes[0].Uploads.CompleteUpload(t.Context(), completion)
+			_, err := c.Nodes[0].Uploads.CompleteUpload(c.t.Context(), completion)
 			return err
 		})
 		t.Logf("peak load: %s", load.takeLatencies())
@@ -106,7 +145,10 @@ func (c *cluster) selectGateway(index int) *server.Node { return c.Nodes[index%l
 // measureUploads runs all uploads at once, and without the peak load then all downloads of their objects.
 func measureUploads(t *testing.T, upload func(c *cluster, index int, key string) error) {
 	runCluster(t, testnode.Options{ServerCount: serverCount}, func(c *cluster) {
-		data := c.loadSet(0, 1000, 1)
+		var data dataSet
+		if !*isIdle {
+			data = c.loadSet(0, 1000, 1)
+		}
 		c.enableDelays()
 		load, stop := c.startPeakLoad(c.Nodes, []dataSet{data})
 		defer stop()
@@ -117,13 +159,7 @@ func measureUploads(t *testing.T, upload func(c *cluster, index int, key string)
 			t.Logf("peak load: %s", load.takeLatencies())
 			return
 		}
-		c.measureTransfers("downloads", keys, func(c *cluster, index int, key string) error {
-			found, err := c.selectGateway(index).Objects.GetObject(t.Context(), object.GetRequest{Bucket: bucket, Key: key})
-			if err != nil {
-				return err
-			}
-			return found.WriteBody(t.Context(), io.Discard)
-		})
+		c.measureTransfers("downloads", keys, (*cluster).downloadObject)
 	})
 }
 
@@ -198,4 +234,48 @@ func (c *cluster) sampleUtilization() (stop func() string) {
 		close(stopped)
 		return <-result
 	}
+}
+
+// TestAbandonedRanges is a closed loop of clients that leave an open-ended range after its first bytes.
+func TestAbandonedRanges(t *testing.T) {
+	runCluster(t, testnode.Options{ServerCount: serverCount}, func(c *cluster) {
+		const clientCount, duration = 64, 10 * time.Second
+		data := c.loadSet(0, 0, 16)
+		c.enableDelays()
+		var requestCount, refusalCount atomic.Int64
+		var latencies histogram.Recorder
+		startTime := time.Now()
+		worker.RunConcurrently(make([]int, clientCount), clientCount, func(index, _ int) {
+			for random := rand.New(rand.NewPCG(*seed, uint64(index))); time.Since(startTime) < duration; requestCount.Add(1) {
+				requestTime := time.Now()
+				byteRange := &object.Range{First: random.Int64N(partsPerFile*partSize - rangeSize), Last: -1}
+				request := object.GetRequest{Bucket: bucket, Key: data.fileKeys[random.IntN(len(data.fileKeys))], Range: byteRange}
+				found, err := c.selectGateway(random.IntN(serverCount)).Objects.GetObject(c.t.Context(), request)
+				if err == nil {
+					ctx, cancel := context.WithCancel(c.t.Context())
+					err = found.WriteBody(ctx, &abandoningWriter{cancel: cancel})
+					cancel()
+				}
+				if isRetryable(err) {
+					refusalCount.Add(1)
+					time.Sleep(retryDelay)
+				}
+				latencies.Add(time.Since(requestTime))
+			}
+		})
+		t.Logf("%d ranges/s, %d refusals, p99 %v", requestCount.Load()/int64(duration.Seconds()), refusalCount.Load(), latencies.Drain().Quantile(0.99))
+	})
+}
+
+// abandoningWriter calls cancel one round trip after rangeSize bytes.
+type abandoningWriter struct {
+	cancel func()
+	size   int
+}
+
+func (w *abandoningWriter) Write(b []byte) (int, error) {
+	if w.size += len(b); w.size >= rangeSize {
+		time.AfterFunc(time.Millisecond, w.cancel)
+	}
+	return len(b), nil
 }

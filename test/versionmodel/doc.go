@@ -1,5 +1,5 @@
-// Package versionmodel is a seeded model of a protocol that keeps several versions of an object. The product does not have
-// that protocol yet, and the model shares no code with it. journal/model-of-versions.md has the design and the reasons for its rules.
+// Package versionmodel is a seeded model of the protocol that keeps several versions of an object, and shares no code with the product.
+// journal/model-of-versions.md has the reasons for its rules, and journal/versions.md the three that the product replaces.
 //
 // The model follows one key down to the disks of two sets, through pauses, lost messages, wiped disks, purges, garbage
 // collection, the enabling of versioning and a move. Removing any rule must produce a violation.

@@ -38,7 +38,10 @@ var monitorQueries = []string{"config", "status", "load", "peers", "locks", "upl
 // RegisterRoutes adds the health checks and the admin API to routes. Every
 // other path under /-/ without a route of its own also requires an admin key.
 func (s *CommandServer) RegisterRoutes(routes *http.ServeMux) {
-	routes.HandleFunc("GET "+LivePath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "live") })
+	routes.HandleFunc("GET "+LivePath, func(w http.ResponseWriter, _ *http.Request) {
+		s.markOverload(w)
+		fmt.Fprintln(w, "live")
+	})
 	routes.HandleFunc("GET "+ReadyPath, func(w http.ResponseWriter, _ *http.Request) {
 		if s.requireMembership() != nil {
 			w.Header().Set(RemovedHeader, "true")
@@ -47,6 +50,7 @@ func (s *CommandServer) RegisterRoutes(routes *http.ServeMux) {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
+		s.markOverload(w)
 		fmt.Fprintln(w, "ready")
 	})
 
@@ -57,6 +61,8 @@ func (s *CommandServer) RegisterRoutes(routes *http.ServeMux) {
 	handleQuery(api, "config", func(context.Context, url.Values) (PublicConfig, error) { return s.GetPublicConfig(), nil })
 	handleQuery(api, "upgrade", func(ctx context.Context, _ url.Values) (UpgradeStatus, error) { return s.GetUpgradeStatus(ctx), nil })
 	handleQuery(api, "keys", func(ctx context.Context, _ url.Values) ([]Key, error) { return s.ListKeys(ctx) })
+	handleQuery(api, "roles", func(ctx context.Context, _ url.Values) ([]Role, error) { return s.ListRoles(ctx) })
+	handleQuery(api, "targets", func(ctx context.Context, _ url.Values) ([]Target, error) { return s.ListTargets(ctx) })
 	handleQuery(api, "uploads", func(ctx context.Context, _ url.Values) (UploadReport, error) { return s.MeasureUploads(ctx) })
 	handleQuery(api, "usage", func(ctx context.Context, _ url.Values) (UsageReport, error) { return s.ReportUsage(ctx) })
 	handleQuery(api, "locks", func(ctx context.Context, query url.Values) (LockReport, error) {
@@ -75,11 +81,12 @@ func (s *CommandServer) RegisterRoutes(routes *http.ServeMux) {
 		if err != nil {
 			return ObjectLocation{}, err
 		}
-		return s.LocateObject(ctx, LocateRequest{Bucket: query.Get("bucket"), Key: query.Get("key"), Verify: shouldVerify})
+		return s.LocateObject(ctx, LocateRequest{Bucket: query.Get("bucket"), Key: query.Get("key"), VersionID: query.Get("version_id"), Verify: shouldVerify})
 	})
 	handleQuery(api, "layout", func(ctx context.Context, _ url.Values) (EncodedLayout, error) { return s.GetLayout(ctx) })
 	s.registerCopyRoutes(api)
 	handleCommand(api, "bucket/quota", s.SetQuota)
+	handleCommand(api, "bucket/restore", s.RestoreBucket)
 	handleCommand(api, "cluster/add", s.AddServers)
 	handleCommand(api, "cluster/remove", s.RemoveServers)
 	handleCommand(api, "drain", s.DrainServer)
@@ -87,9 +94,14 @@ func (s *CommandServer) RegisterRoutes(routes *http.ServeMux) {
 	handleCommand(api, "disk/declare-lost", s.DeclareLost)
 	handleCommand(api, "heal/throttle", s.SetThrottle)
 	handleCommand(api, "heal/sweep", s.StartSweep)
+	handleCommand(api, "heal/compact", s.AdvanceErasure)
 	handleCommand(api, "keys/create", s.CreateKey)
 	handleCommand(api, "keys/revoke", s.RevokeKey)
 	handleCommand(api, "keys/reset", s.ResetKeys)
+	handleCommand(api, "roles/create", s.CreateRole)
+	handleCommand(api, "roles/delete", s.DeleteRole)
+	handleCommand(api, "targets/add", s.AddTarget)
+	handleCommand(api, "targets/remove", s.RemoveTarget)
 	handleCommand(api, "config/check", s.CheckConfig)
 	handleCommand(api, "secrets/prepare-retirement", s.PrepareRetirement)
 	handleCommand(api, "upgrade/finalize", s.FinalizeUpgrade)
@@ -131,6 +143,9 @@ func handleCommand[Request, Reply any](api *http.ServeMux, name string, execute 
 			return
 		}
 		audit.GetEntry(r.Context()).Parameters = body.String()
+		if secret, hasSecrets := any(request).(interface{ formatWithoutSecrets() string }); hasSecrets {
+			audit.GetEntry(r.Context()).Parameters = secret.formatWithoutSecrets()
+		}
 		reply, err := execute(r.Context(), request)
 		WriteResult(w, reply, err)
 	})
@@ -141,9 +156,10 @@ func WriteResult[Reply any](w http.ResponseWriter, reply Reply, err error) {
 	switch {
 	case err == nil:
 		writeJSON(w, http.StatusOK, reply)
-	case errors.Is(err, ErrInvalidRequest), errors.Is(err, access.ErrInvalidKey), errors.Is(err, format.ErrNotFinalized):
+	case errors.Is(err, ErrInvalidRequest), errors.Is(err, access.ErrInvalidKey), errors.Is(err, access.ErrInvalidRole), errors.Is(err, access.ErrInvalidTarget),
+		errors.Is(err, format.ErrNotFinalized):
 		writeError(w, http.StatusBadRequest, err)
-	case errors.Is(err, access.ErrUnknownKey), errors.Is(err, s3error.ErrNoSuchBucket):
+	case errors.Is(err, access.ErrUnknownKey), errors.Is(err, access.ErrUnknownRole), errors.Is(err, access.ErrUnknownTarget), errors.Is(err, s3error.ErrNoSuchBucket):
 		writeError(w, http.StatusNotFound, err)
 	case errors.Is(err, errRetired):
 		writeError(w, http.StatusMisdirectedRequest, err)
@@ -166,3 +182,13 @@ func writeJSON[Body any](w http.ResponseWriter, status int, body Body) {
 
 // RemovedHeader marks the response of a removed server at ReadyPath.
 const RemovedHeader = "X-Skerry-Removed"
+
+// OverloadedHeader marks the responses at LivePath and ReadyPath of a server that is much slower than its peers.
+// It still answers every request, but a load balancer should prefer others.
+const OverloadedHeader = "X-Skerry-Overloaded"
+
+func (s *CommandServer) markOverload(w http.ResponseWriter) {
+	if peers := s.options.Transport; peers.Health().IsOverloaded(peers.Self()) {
+		w.Header().Set(OverloadedHeader, "true")
+	}
+}

@@ -9,14 +9,18 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"skerry/internal/api/s3header"
+	"skerry/internal/extent"
 	extentclient "skerry/internal/extent/client"
 	"skerry/internal/format/diskset"
+	"skerry/internal/format/recordname"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/object/codec"
+	"skerry/internal/object/s3error"
 	"skerry/internal/storage/disk"
 )
 
@@ -41,6 +45,8 @@ const (
 type LocateRequest struct {
 	Bucket string `json:"bucket"`
 	Key    string `json:"key"`
+	// VersionID is empty for the current version.
+	VersionID string `json:"version_id,omitempty"`
 	// Verify reads every extent shard and checks its checksums. Inline shards are always checked.
 	Verify bool `json:"verify"`
 }
@@ -51,13 +57,20 @@ type ObjectLocation struct {
 	Key    string `json:"key"`
 	Set    int    `json:"set"`
 	// Holder is the server to which requests for the key are routed.
-	Holder    string    `json:"holder"`
-	Found     bool      `json:"found"`
-	Deleted   bool      `json:"deleted"`
-	Committed bool      `json:"committed"`
-	Version   string    `json:"version,omitempty"`
-	ETag      string    `json:"etag,omitempty"`
-	Modified  time.Time `json:"modified,omitzero"`
+	Holder    string `json:"holder"`
+	Found     bool   `json:"found"`
+	Deleted   bool   `json:"deleted"`
+	Committed bool   `json:"committed"`
+	Version   string `json:"version,omitempty"`
+	// VersionID is the ID that S3 clients see. Version is the revision of the record that holds it.
+	VersionID      string    `json:"version_id,omitempty"`
+	IsDeleteMarker bool      `json:"delete_marker,omitempty"`
+	ETag           string    `json:"etag,omitempty"`
+	Modified       time.Time `json:"modified,omitzero"`
+	// These describe the version's object lock.
+	RetentionMode string    `json:"retention_mode,omitempty"`
+	RetainUntil   time.Time `json:"retain_until,omitzero"`
+	HasLegalHold  bool      `json:"legal_hold,omitempty"`
 	// InlineBytes and InlineDataShards describe the data stored with the record.
 	InlineBytes      int              `json:"inline_bytes"`
 	InlineDataShards int              `json:"inline_data_shards"`
@@ -84,6 +97,8 @@ type ExtentLocation struct {
 	Size       int64        `json:"size"`
 	DataShards int          `json:"data_shards"`
 	Shards     []ShardState `json:"shards"`
+	// PackedBytes is the size of the object if the extent is a pack, which it shares with others.
+	PackedBytes int64 `json:"packed_bytes,omitempty"`
 	// PlaceholderPositions lists the disks whose element of Shards describes an empty placeholder.
 	PlaceholderPositions []int `json:"placeholder_positions,omitempty"`
 	// FormerSet is the set that Shards describes, if a move has yet to copy the extent.
@@ -91,17 +106,22 @@ type ExtentLocation struct {
 }
 
 // LocateObject reports where an object's shards are, and queues the damaged ones for repair. It takes
-// no lock and needs no quorum.
+// no lock and needs no quorum, unless request names a version.
 func (s *CommandServer) LocateObject(ctx context.Context, request LocateRequest) (ObjectLocation, error) {
 	if codec.ValidateBucketName(request.Bucket) != nil || request.Key == "" || len(request.Key) > codec.MaxKeyBytes {
 		return ObjectLocation{}, fmt.Errorf("%w: expected a bucket name and a key of 1 to %d bytes",
 			ErrInvalidRequest, codec.MaxKeyBytes)
 	}
 	key := s.options.References.LocateObject(request.Bucket, request.Key)
-	key, copies := s.inspectRecord(ctx, key)
+	version, err := s.readRequestedVersion(ctx, request)
+	if err != nil {
+		return ObjectLocation{}, err
+	}
+	headKey := key
+	key, copies := s.inspectVersion(ctx, key, version)
 	location := ObjectLocation{
 		Bucket: request.Bucket, Key: request.Key, Set: key.Set,
-		Holder: s.getServerName(s.options.Records.FindHolder(key)),
+		Holder: s.getServerName(s.options.Records.FindHolder(record.Key{Set: key.Set, Name: headKey.Name})),
 		Disks:  make([]RecordCopy, s.options.Layout.Current().Geometry.DiskCount),
 	}
 	for member := range s.GetStatus(ctx).AllDisks() {
@@ -132,13 +152,24 @@ func (s *CommandServer) LocateObject(ctx context.Context, request LocateRequest)
 	if err != nil {
 		return location, err
 	}
+	if version != nil {
+		value = *version
+	}
+	location.VersionID, location.IsDeleteMarker = value.Version.FormatID(), value.Version.IsDeleteMarker
+	if location.Deleted = value.Head != nil && value.Version.ID.IsZero() || location.IsDeleteMarker; location.Deleted {
+		return location, nil
+	}
 	location.ETag, location.Modified = value.ETag, value.ModTime
+	protection := value.Version.Protection
+	if location.HasLegalHold = protection.LegalHold == protocol.LegalHoldOn; protection.Mode != protocol.NoRetention {
+		location.RetentionMode, location.RetainUntil = s3header.FormatRetentionMode(protection.Mode), protection.GetEndTime()
+	}
 	location.InlineBytes, location.InlineDataShards = value.DataSize, int(newest.DataShards)
-	if codec.NeedsData(value) {
+	if version == nil && codec.NeedsData(value) {
 		value, err = s.options.Records.ReadRevision(ctx, key, newest)
 	}
 	if err == nil {
-		location.Extents, err = s.inspectExtents(ctx, key, value, request.Verify)
+		location.Extents, err = s.inspectExtents(ctx, record.Key{Set: key.Set, Name: headKey.Name}, value, request.Verify)
 	}
 	if err != nil {
 		location.ExtentsError = err.Error()
@@ -168,6 +199,35 @@ func findNewestRecord(copies []replica.Copy) (newest revisioned.Record) {
 		}
 	}
 	return newest
+}
+
+// readRequestedVersion returns nil if request names no version.
+func (s *CommandServer) readRequestedVersion(ctx context.Context, request LocateRequest) (*record.Value, error) {
+	if request.VersionID == "" {
+		return nil, nil
+	}
+	version, err := s.options.Objects.ReadVersion(ctx, request.Bucket, request.Key, request.VersionID, true)
+	switch {
+	case err == nil, version.Version.IsDeleteMarker:
+		return &version, nil
+	case errors.Is(err, record.ErrNotFound), errors.Is(err, s3error.ErrInvalidArgument):
+		return nil, fmt.Errorf("%w: %s/%s has no version %.64q", ErrInvalidRequest, request.Bucket, request.Key, request.VersionID)
+	}
+	return nil, err
+}
+
+// inspectVersion is inspectRecord for the record that holds version: the head, or else the version's row. A nil version selects the head.
+func (s *CommandServer) inspectVersion(ctx context.Context, headKey record.Key, version *record.Value) (record.Key, []replica.Copy) {
+	key, copies := s.inspectRecord(ctx, headKey)
+	if version == nil || version.Version.ID.IsZero() {
+		return key, copies
+	}
+	if head, err := record.ParseValue(findNewestRecord(copies)); err == nil {
+		if _, location := (&record.State{Value: head}).LocateVersion(version.Version.ID); location == record.VersionIsInHead {
+			return key, copies
+		}
+	}
+	return s.inspectRecord(ctx, record.Key{Set: headKey.Set, Name: recordname.FormatVersion(headKey.Name, version.Version.ID)})
 }
 
 // inspectRecord returns the copies of key, which are in its former set until a move has imported it.
@@ -206,12 +266,16 @@ func (s *CommandServer) inspectExtents(ctx context.Context, key record.Key, valu
 	if err != nil {
 		return nil, err
 	}
+	var packedBytes int64
+	if stored, err := codec.DecodeObject(value); err == nil && stored.FindPackRange() != nil {
+		extents, packedBytes = []extent.Extent{stored.FindPackRange().Pack}, stored.Size
+	}
 	locations := make([]ExtentLocation, len(extents))
 	var inspections errgroup.Group
 	inspections.SetLimit(inspectConcurrency)
 	for index, e := range extents {
 		inspections.Go(func() error {
-			location := ExtentLocation{ID: fmt.Sprintf("%x", e.ID[:]), Size: e.Size, DataShards: e.DataShards}
+			location := ExtentLocation{ID: fmt.Sprintf("%x", e.ID[:]), Size: e.Size, DataShards: e.DataShards, PackedBytes: packedBytes}
 			set := e.ResolveSet(s.options.References.LocateInitialSet(key.Name))
 			if set != key.Set {
 				location.FormerSet = &set

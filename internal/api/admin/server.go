@@ -19,6 +19,7 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/config"
 	extentclient "skerry/internal/extent/client"
+	"skerry/internal/format"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv"
@@ -30,9 +31,11 @@ import (
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/maintenance/quota"
 	"skerry/internal/maintenance/upgrade"
+	"skerry/internal/object"
 	"skerry/internal/object/access"
 	"skerry/internal/object/bucket"
 	"skerry/internal/object/multipart"
+	"skerry/internal/object/outbox"
 	"skerry/internal/object/reference"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/localdisk"
@@ -57,6 +60,7 @@ type Options struct {
 	Records      *kv.Store
 	Extents      *extentclient.Client
 	Buckets      *bucket.Catalog
+	Objects      *object.Store
 	References   *reference.Tracker
 	Uploads      *multipart.Coordinator
 	Keys         *access.KeyStore
@@ -64,9 +68,11 @@ type Options struct {
 	Pacer        *pace.Pacer
 	Traffic      *traffic.History
 	Upgrade      *upgrade.VersionTracker
+	Gate         *format.Gate
 	CopySource   *diskcopy.Source
 	Quotas       *quota.Enforcer
 	Expiry       *expiry.Scheduler
+	Outbox       *outbox.Outbox
 	Logger       *slog.Logger
 }
 
@@ -128,6 +134,7 @@ func NewCommandServer(options Options) *CommandServer {
 	handleMethod(s, rpc.DeclareLost, s.recordLostDisk)
 	handleMethod(s, rpc.SetThrottle, s.setLocalThrottle)
 	handleMethod(s, rpc.StartSweep, s.startLocalSweep)
+	handleMethod(s, rpc.AdvanceErasure, s.advanceLocalErasure)
 	handleMethod(s, rpc.ListTraffic, s.listLocalTraffic)
 	handleMethod(s, rpc.FindLaggingPeers, s.findLaggingPeers)
 	handleMethod(s, rpc.GetOverview, s.reportOverview)

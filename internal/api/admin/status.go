@@ -91,7 +91,7 @@ func (s *CommandServer) GetLocalStatus() health.ServerStatus {
 		URL: server.S3URL, Rack: server.Rack, Time: time.Now(), Moves: s.options.ListMoves(),
 		FormatVersion: versions.Cluster, NewestFormatVersion: format.Newest, FinalizingUpgrade: versions.Disk > versions.Cluster,
 		RotatingSecrets:     cluster.IsRotatingSecrets(),
-		RootKeyFingerprints: fingerprintRootKeys(cluster), DuplicatePeers: s.listDuplicatePeers(),
+		RootKeyFingerprints: fingerprintRootKeys(cluster), DuplicatePeers: s.listDuplicatePeers(), EventBacklogs: s.listEventBacklogs(),
 	}
 	layout := s.options.Layout.Current()
 	status.LayoutEpoch = layout.Epoch
@@ -171,6 +171,7 @@ func (s *CommandServer) describeDisk(local localdisk.Status) health.DiskStatus {
 	}
 	stats := local.Store.Stats()
 	status.Capacity = health.Capacity{CapacityBytes: stats.CapacityBytes, UsedBytes: stats.UsedBytes, FreeBytes: stats.FreeBytes}
+	status.StoredBytes, status.DeadLogBytes = stats.AccountedBytes, stats.DeadShardBytes
 	status.FlashFull = stats.IsFlashFull
 	status.RecordCount, status.CorruptCount = stats.RecordCount, stats.CorruptCount
 	status.Reads, status.IndexReads, status.ReadBytes = stats.Reads, stats.IndexReads, stats.ReadBytes

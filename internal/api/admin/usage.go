@@ -9,7 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/recordname"
 	"skerry/internal/format/rpc"
+	"skerry/internal/object/access/policy"
 	"skerry/internal/object/codec"
 )
 
@@ -24,6 +26,8 @@ type BucketUsage struct {
 	codec.Usage
 	// QuotaBytes is nil without a quota.
 	QuotaBytes *int64 `json:"quota_bytes"`
+	// IsPublic means that the bucket's policy and public access block allow some request without a signature.
+	IsPublic bool `json:"public,omitempty"`
 }
 
 // QuotaRequest sets the quota of a bucket, or removes it if QuotaBytes is nil.
@@ -42,7 +46,7 @@ type setUsageRequest struct {
 	MustBeCaughtUp bool `json:"must_be_caught_up,omitempty"`
 }
 
-// ReportUsage returns the usage and quota of every bucket.
+// ReportUsage returns the usage, quota and exposure of every bucket.
 func (s *CommandServer) ReportUsage(ctx context.Context) (UsageReport, error) {
 	report := UsageReport{Buckets: []BucketUsage{}}
 	usage, err := s.MeasureUsage(ctx, nil, false)
@@ -53,15 +57,36 @@ func (s *CommandServer) ReportUsage(ctx context.Context) (UsageReport, error) {
 	if err != nil {
 		return report, err
 	}
+	policyRevisions, err := s.options.Buckets.ListConfigurations(ctx, recordname.KindAccess)
+	if err != nil {
+		return report, err
+	}
 	buckets, _, err := s.options.Buckets.ListBuckets(ctx, "", "", math.MaxInt)
 	for _, bucket := range buckets {
 		entry := BucketUsage{Bucket: bucket.Name, Usage: usage[bucket.Name]}
 		if maxBytes, isLimited := limits[bucket.Name]; isLimited {
 			entry.QuotaBytes = &maxBytes
 		}
+		if _, hasDocument := policyRevisions[bucket.Name]; hasDocument {
+			if entry.IsPublic, err = s.isBucketPublic(ctx, bucket.Name); err != nil {
+				return report, err
+			}
+		}
 		report.Buckets = append(report.Buckets, entry)
 	}
 	return report, err
+}
+
+func (s *CommandServer) isBucketPublic(ctx context.Context, bucket string) (bool, error) {
+	if !codec.HasBucketSyntax(bucket) {
+		return false, nil
+	}
+	stored, err := s.options.Buckets.ReadAccess(ctx, bucket)
+	if err != nil {
+		return false, err
+	}
+	decoded, err := policy.DecodeBucketAccess(stored.Document)
+	return decoded.AdmitsAnonymous(), err
 }
 
 // SetQuota stores a quota and returns the bucket's usage.
@@ -74,6 +99,10 @@ func (s *CommandServer) SetQuota(ctx context.Context, request QuotaRequest) (Buc
 	if err != nil {
 		return BucketUsage{}, err
 	}
+	isPublic, err := s.isBucketPublic(ctx, request.Bucket)
+	if err != nil {
+		return BucketUsage{}, err
+	}
 	if err := s.options.Buckets.SetQuota(ctx, request.Bucket, request.QuotaBytes); err != nil {
 		return BucketUsage{}, err
 	}
@@ -82,7 +111,7 @@ func (s *CommandServer) SetQuota(ctx context.Context, request QuotaRequest) (Buc
 	runOnServers(ctx, s, func(int) bool { return true }, func(ctx context.Context, server int) (noArguments, error) {
 		return callServer[noArguments](ctx, s, server, rpc.RefreshQuotas, noArguments{})
 	})
-	return BucketUsage{Bucket: request.Bucket, Usage: usage[request.Bucket], QuotaBytes: request.QuotaBytes}, nil
+	return BucketUsage{Bucket: request.Bucket, Usage: usage[request.Bucket], QuotaBytes: request.QuotaBytes, IsPublic: isPublic}, nil
 }
 
 func (s *CommandServer) refreshLocalQuotas(ctx context.Context, _ noArguments) (noArguments, error) {

@@ -148,7 +148,7 @@ func (c *Client) ListLocks(ctx context.Context, request admin.LockRequest) (admi
 // LocateObject calls admin.CommandServer.LocateObject.
 func (c *Client) LocateObject(ctx context.Context, request admin.LocateRequest) (admin.ObjectLocation, error) {
 	return sendQuery[admin.ObjectLocation](ctx, c, "locate",
-		url.Values{"bucket": {request.Bucket}, "key": {request.Key}, "verify": {strconv.FormatBool(request.Verify)}})
+		url.Values{"bucket": {request.Bucket}, "key": {request.Key}, "version_id": {request.VersionID}, "verify": {strconv.FormatBool(request.Verify)}})
 }
 
 // MeasureUploads calls admin.CommandServer.MeasureUploads.

@@ -58,6 +58,8 @@ type Options struct {
 	MaxBufferedBytes int64
 	// NewWriteWindow returns the credits for small writes to set. With nil, they need none.
 	NewWriteWindow func(set int) *credit.Window
+	// HasHardDisks, if set, reports whether this server has hard disks, and so probably the others too.
+	HasHardDisks func() bool
 }
 
 // Stats is the current state of a Controller.
@@ -76,6 +78,7 @@ type Controller struct {
 	refusals         refusalSchedule
 	logins           loginLimiter
 	newWriteWindow   func(set int) *credit.Window // may be nil
+	hasHardDisks     func() bool                  // may be nil
 
 	mutex sync.Mutex // protects sets
 	sets  map[int]setQueues
@@ -100,6 +103,7 @@ func NewController(options Options) *Controller {
 		batchKeys:        fair.NewSemaphore(fair.SemaphoreOptions{Limit: maxBatchKeys, IsLimitSoft: true, MaxWait: maxBulkWait}),
 		refusals:         refusalSchedule{interval: time.Second / time.Duration(refusalsPerSecond*processorCount)},
 		newWriteWindow:   options.NewWriteWindow,
+		hasHardDisks:     options.HasHardDisks,
 		logins:           loginLimiter{queues: map[netip.Prefix]*loginQueue{}},
 		sets:             map[int]setQueues{},
 	}

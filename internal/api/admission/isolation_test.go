@@ -60,7 +60,7 @@ func TestBatchStepsOfManySetsLeaveSlotsForRequests(t *testing.T) {
 			var steps sync.WaitGroup
 			for index := range setCount * maxBatchStepsPerSet {
 				steps.Go(func() {
-					assert.NoError(t, controller.RunBatchStep(t.Context(), index%setCount, func(ctx context.Context) error {
+					assert.NoError(t, controller.RunBatchStep(t.Context(), index%setCount, 1, func(ctx context.Context) error {
 						if isOutage {
 							fair.ReleasePermit(ctx)
 						}

@@ -73,7 +73,7 @@ func TestBatchStepsAreLimitedPerSet(t *testing.T) {
 		var steps sync.WaitGroup
 		for index := range 1000 {
 			steps.Go(func() {
-				assert.NoError(t, controller.RunBatchStep(t.Context(), index%setCount, func(context.Context) error {
+				assert.NoError(t, controller.RunBatchStep(t.Context(), index%setCount, 1, func(context.Context) error {
 					time.Sleep(time.Minute) // No wait refuses a step.
 					return nil
 				}))
@@ -84,4 +84,13 @@ func TestBatchStepsAreLimitedPerSet(t *testing.T) {
 		steps.Wait()
 		assert.Zero(t, controller.Stats())
 	})
+}
+
+func TestHardDisksGetOnlySmallBundles(t *testing.T) {
+	for _, hasHardDisks := range []bool{false, true} {
+		controller := NewController(Options{HasHardDisks: func() bool { return hasHardDisks }})
+		step := func(context.Context) error { return nil }
+		assert.NoError(t, controller.RunBatchStep(t.Context(), 0, 64, step))
+		assert.Equal(t, hasHardDisks, controller.RunBatchStep(t.Context(), 0, 65, step) != nil)
+	}
 }

@@ -44,3 +44,11 @@ func (t *Ticket) AdmitWrite(ctx context.Context, set int, bodySize int64) (_ con
 	t.write = permit
 	return ctx, err
 }
+
+// AddWriteCredits adds the credits of AdmitWrite to a transfer whose body is stored in its record. It fails only if ctx ends.
+func (t *Ticket) AddWriteCredits(ctx context.Context, set int, bodySize int64) (err error) {
+	if window := t.controller.getSetQueues(set).writes; window != nil {
+		t.write, err = window.AcquireAdmitted(ctx, bodySize+writeOverheadBytes)
+	}
+	return err
+}

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"context"
+	"errors"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/base/fair"
 	"skerry/internal/cluster/credit"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
@@ -17,16 +20,20 @@ import (
 	"skerry/internal/testutil/testmesh"
 )
 
-// runWriteBoundSet passes test the gateways of a set whose disks all grant boundBytes.
+// runWriteBoundSet passes test the gateways of a set whose disks all grant 16 MiB.
 func runWriteBoundSet(t *testing.T, test func(t *testing.T, gateways []*Controller)) {
-	const serverCount, boundBytes = 4, 16 << 20
+	runSetWithSupply(t, credit.Supply{Bytes: 16 << 20}, test)
+}
+
+func runSetWithSupply(t *testing.T, supply credit.Supply, test func(t *testing.T, gateways []*Controller)) {
+	const serverCount = 4
 	testmesh.Run(t, serverCount, func(t *testing.T, mesh *testmesh.Mesh) {
 		layout, err := topology.New(serverCount, 1, 1, [16]byte{})
 		require.NoError(t, err)
 		var gateways []*Controller
 		for _, peers := range mesh.Servers {
 			sets := quorum.NewSets(peers, topology.NewTracker(layout))
-			credit.Serve(peers, sets, rpc.GrantRecordCredit, func(int) (credit.Supply, error) { return credit.Supply{Bytes: boundBytes}, nil })
+			credit.Serve(peers, sets, rpc.GrantRecordCredit, func(int) (credit.Supply, error) { return supply, nil })
 			gateways = append(gateways, NewController(Options{
 				NewWriteWindow: func(set int) *credit.Window { return NewWriteWindow(peers, sets.Get(set)) },
 			}))
@@ -124,4 +131,35 @@ func TestWriteBoundSetRefusesNoWriteOfKeysThatDoNotCauseItsLoad(t *testing.T) {
 	for _, rates := range [][]int{{50, 50}, {50, 2}} {
 		assert.Zero(t, countRefusalsOfWriteBoundSet(t, 173*time.Millisecond, rates...), "rates=%v", rates)
 	}
+}
+
+func TestBatchesDoNotOutrunCompaction(t *testing.T) {
+	const bundleSize, duration = 1000, 20 * time.Second
+	supply := credit.Supply{Bytes: 1 << 20, HoldTime: time.Second}
+	runSetWithSupply(t, supply, func(t *testing.T, gateways []*Controller) {
+		ctx, cancel := context.WithTimeout(t.Context(), duration)
+		defer cancel()
+		var deletedCount atomic.Int64
+		deleteKeys := func(controller *Controller, keyCount int) error {
+			return controller.RunBatchStep(ctx, 0, keyCount, func(context.Context) error {
+				time.Sleep(10 * time.Millisecond)
+				deletedCount.Add(int64(keyCount))
+				return nil
+			})
+		}
+		var clients sync.WaitGroup
+		for index := range len(gateways) * maxBatchStepsPerSet {
+			clients.Go(func() {
+				for controller := gateways[index%len(gateways)]; ctx.Err() == nil; {
+					if errors.Is(deleteKeys(controller, bundleSize), fair.ErrOverloaded) {
+						_ = deleteKeys(controller, 1)
+					}
+				}
+			})
+		}
+		clients.Wait()
+		// Each gateway learns the hold time from its first bundle, and may round its share up to its base.
+		suppliedCount := int64(duration/supply.HoldTime) * supply.Bytes / writeOverheadBytes
+		assert.InDelta(t, suppliedCount, deletedCount.Load()-int64(len(gateways))*bundleSize, float64(suppliedCount)/2)
+	})
 }

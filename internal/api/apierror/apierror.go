@@ -19,6 +19,7 @@ import (
 	"skerry/internal/maintenance/quota"
 	"skerry/internal/object/access"
 	"skerry/internal/object/cors"
+	"skerry/internal/object/event"
 	"skerry/internal/object/lifecycle"
 	"skerry/internal/object/s3error"
 	"skerry/internal/storage/disk"
@@ -57,10 +58,14 @@ var errorCodes = [...]struct {
 	{s3error.ErrPreconditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"},
 	{s3error.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"},
 	{s3error.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"},
+	{s3error.ErrNoSuchVersion, http.StatusNotFound, "NoSuchVersion"},
+	{s3error.ErrDeleteMarker, http.StatusMethodNotAllowed, "MethodNotAllowed"},
 	{s3error.ErrNotModified, http.StatusPreconditionFailed, "PreconditionFailed"}, // of a copy source
 	{s3error.ErrInvalidRange, http.StatusRequestedRangeNotSatisfiable, "InvalidRange"},
 	{s3error.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},
 	{s3error.ErrBucketExists, http.StatusConflict, "BucketAlreadyOwnedByYou"},
+	{s3error.ErrInvalidBucketState, http.StatusConflict, "InvalidBucketState"},
+	{s3error.ErrObjectLocked, http.StatusForbidden, "AccessDenied"},
 	{quota.ErrExceeded, http.StatusForbidden, "QuotaExceeded"},
 	{s3error.ErrBadDigest, http.StatusBadRequest, "BadDigest"},
 	{s3error.ErrEntityTooLarge, http.StatusBadRequest, "EntityTooLarge"},
@@ -79,10 +84,14 @@ var errorCodes = [...]struct {
 	{strictxml.ErrMalformed, http.StatusBadRequest, "MalformedXML"},
 	{strictxml.ErrUnknownElement, http.StatusNotImplemented, "NotImplemented"},
 	{cors.ErrInvalid, http.StatusBadRequest, "InvalidArgument"},
+	{event.ErrInvalid, http.StatusBadRequest, "InvalidArgument"},
 	{lifecycle.ErrInvalid, http.StatusBadRequest, "InvalidArgument"},
 	{format.ErrNotFinalized, http.StatusBadRequest, "InvalidRequest"},
 
 	{access.ErrUnknownKey, http.StatusForbidden, "InvalidAccessKeyId"},
+	{access.ErrDenied, http.StatusForbidden, "AccessDenied"},
+	{access.ErrInvalidToken, http.StatusBadRequest, "InvalidToken"},
+	{access.ErrExpiredToken, http.StatusBadRequest, "ExpiredToken"},
 	{sigv4.ErrAnonymous, http.StatusForbidden, "AccessDenied"},
 	{sigv4.ErrMissingDate, http.StatusForbidden, "AccessDenied"},
 	{sigv4.ErrExpired, http.StatusForbidden, "AccessDenied"},
@@ -101,6 +110,7 @@ var errorCodes = [...]struct {
 	{s3error.ErrOperationAborted, http.StatusServiceUnavailable, "SlowDown"}, // few clients retry S3's 409
 	{record.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"},
 	{s3error.ErrCompletionUndecidable, http.StatusServiceUnavailable, "ServiceUnavailable"},
+	{sendtime.ErrUnauthorized, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{record.ErrTooLate, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{record.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{extent.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},

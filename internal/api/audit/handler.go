@@ -52,7 +52,7 @@ func (l *Log) recordInternalRequest(r *http.Request, started time.Time, entry *E
 // a signature, or a secret key that a client has put into the URL by mistake.
 func isLoggedParameter(name string) bool {
 	switch name {
-	case "bucket", "key", "verify", "limit", "contended", "disk", "name", "since", "seconds", "debug":
+	case "bucket", "key", "version_id", "verify", "limit", "contended", "disk", "name", "since", "seconds", "debug":
 		return true
 	}
 	return false

@@ -53,6 +53,7 @@ type Connection struct {
 	stalls           *stall.Monitor
 	nextRequestAfter time.Duration // by stalls; the next request is sent after this time
 
+	coalescer    coalescer
 	writtenBytes atomic.Int64 // TLS can write alerts from the reading goroutine
 }
 
@@ -101,7 +102,7 @@ func (c *Connection) Read(p []byte) (int, error) {
 	return c.reader.Read(p)
 }
 
-func (c *Connection) Write(p []byte) (int, error) {
+func (c *Connection) writeToSocket(p []byte) (int, error) {
 	totalBytes := c.writtenBytes.Add(int64(len(p)))
 	wasSustained := totalBytes-int64(len(p)) >= sustainedAfterBytes
 	if !wasSustained && totalBytes >= sustainedAfterBytes {

@@ -57,7 +57,7 @@ func NewRecorder() *Recorder {
 			"Time until the response is complete.", "operation", "bulk"),
 		firstByte: newHistogram("skerry_s3_first_byte_seconds", "Time until the response starts.", "operation"),
 		lifecycleDeletions: newCounter("skerry_lifecycle_deletions_total",
-			"Objects and uploads deleted by lifecycle rules.").WithLabelValues(),
+			"Objects, versions and uploads deleted by lifecycle rules.").WithLabelValues(),
 		refreshDelay: newHistogram("skerry_lock_refresh_delay_seconds",
 			"Round trip of a lease refresh.").WithLabelValues(),
 	}
@@ -78,8 +78,8 @@ func (r *Recorder) ObserveRefresh(roundTrip time.Duration) {
 	r.refreshDelay.Observe(roundTrip.Seconds())
 }
 
-// ObserveLifecycleDeletion counts an object or upload that a lifecycle rule has deleted.
-func (r *Recorder) ObserveLifecycleDeletion() { r.lifecycleDeletions.Inc() }
+// ObserveLifecycleDeletions counts objects, versions or uploads that a lifecycle rule has deleted.
+func (r *Recorder) ObserveLifecycleDeletions(count int) { r.lifecycleDeletions.Add(float64(count)) }
 
 func (r *Recorder) findSeries(labels requestLabels) *requestSeries {
 	if series, found := r.series.Load(labels); found {

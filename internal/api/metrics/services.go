@@ -9,6 +9,7 @@ import (
 	extentserver "skerry/internal/extent/server"
 	"skerry/internal/kv"
 	"skerry/internal/kv/lock"
+	"skerry/internal/storage/bodycache"
 )
 
 func collectAdmission(e emitter, controller *admission.Controller) {
@@ -28,6 +29,14 @@ func collectRecords(e emitter, stats kv.Stats) {
 	e.emitCounter("skerry_record_speculative_writes_total", stats.SpeculativeWriteCount, "Writes that a partition lock spared their lock round.")
 	e.emitCounter("skerry_record_recoveries_total", stats.RecoveryCount, "Lock acquisitions that found an unfinished write.")
 	e.emitCounter("skerry_record_failovers_total", stats.FailoverCount, "Requests sent again after a lock holder failed.")
+}
+
+func collectBodyCache(e emitter, stats bodycache.Stats) {
+	e.emitGauge("skerry_body_cache_bytes", float64(stats.StoredBytes), "Size of the cache of small bodies on flash.")
+	e.emitCounter("skerry_body_cache_hits_total", stats.HitCount, "Bodies that came from flash.")
+	e.emitCounter("skerry_body_cache_misses_total", stats.MissCount, "Bodies that were neither in memory nor on flash.")
+	e.emitCounter("skerry_body_cache_read_errors_total", stats.ReadErrorCount, "Misses whose entry was damaged or unreadable.")
+	e.emitCounter("skerry_body_cache_written_bytes_total", stats.WrittenBytes, "Bytes that the cache has written to flash.")
 }
 
 func collectLeases(e emitter, stats lock.Stats) {

@@ -22,6 +22,8 @@ func collectCluster(e emitter, status *health.Overview) {
 		e.withLabel("kind", string(kind)).emitGauge("skerry_cluster_problems", float64(count), "Problems that `skerry status` lists.")
 	}
 	e.emitGauge("skerry_cluster_critical_racks", float64(status.CriticalRackCount), "Racks whose loss would now make requests fail.")
+	e.emitGauge("skerry_cluster_stored_bytes", float64(status.Space.StoredBytes), "Size of all objects, versions and parts.")
+	e.emitGauge("skerry_cluster_raw_bytes_per_stored_byte", status.Space.RawBytesPerByte, "Used space of the disks, dead bytes included, over the stored bytes.")
 	for _, set := range status.Sets {
 		e := e.withLabel("set", strconv.Itoa(set.Index))
 		e.emitBoolean("skerry_set_has_quorum", set.Outage != health.NoQuorum, "1 if a write quorum of the set's disks votes.")
@@ -61,6 +63,7 @@ func collectDisk(e emitter, disk *health.DiskStatus) {
 	e.emitGauge("skerry_disk_index_memory_bytes", float64(disk.IndexMemoryBytes),
 		"Page cache that the index may fill, or 0 if it is not on a hard disk.")
 	e.emitGauge("skerry_disk_used_bytes", float64(disk.UsedBytes), "Space used by the log, index and extents.")
+	e.emitGauge("skerry_disk_dead_log_bytes", float64(disk.DeadLogBytes), "Shards of deleted or overwritten data that the log still holds.")
 	e.emitGauge("skerry_disk_records", float64(disk.RecordCount), "Estimated number of records.")
 	e.emitCounter("skerry_disk_reads_total", disk.Reads, "Read operations.")
 	e.emitCounter("skerry_disk_read_bytes_total", disk.ReadBytes, "Bytes read.")
@@ -86,6 +89,10 @@ func collectHealing(e emitter, disk *health.DiskStatus) {
 	e.emitCounter("skerry_sweep_damaged_shards_total", healing.Sweep.DamagedShards, "Missing or corrupt shards that the sweep found.")
 
 	e.emitGauge("skerry_gc_pending_extents", float64(healing.Space.PendingExtents), "Extents that await a reference check or the end of their grace period.")
+	e.emitGauge("skerry_gc_dead_age_seconds", healing.Space.DeadAge.Seconds(), "Age of the oldest deleted content in the log; normally below `heal.erasure_limit`.")
+	e.emitGauge("skerry_pack_packed_bytes", float64(healing.Packs.PackedBytes), "Size of the objects in the packs of which this disk is in charge.")
+	e.emitGauge("skerry_pack_dead_bytes", float64(healing.Packs.DeadBytes), "Size of the deleted objects in those packs.")
+	e.emitGauge("skerry_pack_pending_bytes", float64(healing.Packs.PendingBytes), "Size of the objects that this disk has yet to pack.")
 	e.emitCounter("skerry_gc_removed_extents_total", healing.Space.RemovedExtents, "Unreferenced extents removed.")
 	e.emitCounter("skerry_gc_expired_uploads_total", healing.Space.ExpiredUploads, "Idle multipart uploads aborted.")
 	e.emitCounter("skerry_gc_purged_tombstones_total", healing.Space.PurgedTombstones, "Tombstones purged.")

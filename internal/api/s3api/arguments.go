@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"skerry/internal/kv/protocol"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/s3error"
 )
@@ -16,6 +17,10 @@ type arguments struct {
 	header      http.Header
 	query       url.Values
 	bucket, key string
+	// versionID is empty for the current version. authorizeOperation sets it.
+	versionID string
+	// protection is what the headers ask for a new version. authorizeOperation sets it.
+	protection protocol.Protection
 }
 
 // parseCount parses the non-negative integer parameter name. Empty text gives defaultValue.

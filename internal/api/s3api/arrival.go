@@ -21,13 +21,14 @@ var fingerprintHeaders = [...]string{
 // arrival must have begun before the authentication, whose wait is no delay of the network.
 func (r *request) trackArrival(arrival *stall.Arrival) {
 	host, _, _ := net.SplitHostPort(r.http.RemoteAddr)
-	client := r.accessKey.ID + " at " + host
+	client := r.caller.GetOwnerID() + " at " + host
 	r.body.arrival = arrival
 	r.body.sendTime = sendtime.NewRequest(r.body.arrival, sendtime.Signature{
 		Time: r.authorization.SignedAt, Fingerprint: r.computeFingerprint(),
 		Client: client, Sender: xxh3.HashStringSeed(r.header.Get("X-Forwarded-For"), xxh3.HashString(client)),
 		IsProxied: r.header.Get("X-Forwarded-For") != "",
 	})
+	r.body.sendTime.Authorizer = r
 	r.ctx = sendtime.WithRequest(r.ctx, r.body.sendTime)
 	r.body.expectedBytes = r.http.ContentLength
 	if r.http.ContentLength == 0 {
@@ -45,7 +46,7 @@ func (r *request) checkArrivalAge() error {
 }
 
 func (r *request) computeFingerprint() (fingerprint uint64) {
-	for _, text := range [...]string{r.accessKey.ID, r.http.Method, r.bucket, r.key, r.http.URL.RawQuery} {
+	for _, text := range [...]string{r.caller.GetOwnerID(), r.http.Method, r.bucket, r.key, r.http.URL.RawQuery} {
 		fingerprint = xxh3.HashStringSeed(text, fingerprint)
 	}
 	for _, name := range fingerprintHeaders {

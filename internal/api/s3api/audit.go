@@ -7,16 +7,27 @@ import (
 	"skerry/internal/api/audit"
 	"skerry/internal/api/s3header"
 	"skerry/internal/api/sigv4"
+	"skerry/internal/object/access/webidentity"
 )
 
 const runningDownloadDelay = time.Second
 
 // auditDetails are the facts about a request that only the audit log needs.
 type auditDetails struct {
-	claimedKey      string
-	isAuthenticated bool
-	errorCode       string
-	deletions       []audit.Deletion
+	claimedKey         string
+	isAuthenticated    bool
+	errorCode          string
+	parameters         string
+	bypassesGovernance bool
+	sourceVersionID    string
+	removedVersionIDs  []string
+	deletions          []audit.Deletion
+	assumption         *assumptionDetails // nil unless the request asks for a temporary credential
+}
+
+type assumptionDetails struct {
+	roleName, sessionName, createdKey string
+	identity                          webidentity.Identity
 }
 
 func (r *request) recordAuditEntry() {
@@ -42,25 +53,37 @@ func (r *request) auditRunningDownload() (cancel func()) {
 func (r *request) buildAuditEntry() *audit.Entry {
 	accessKey, isPresigned := sigv4.FindClaimedKey(r.http)
 	entry := &audit.Entry{
-		RequestID:     r.id,
-		AccessKey:     cmp.Or(r.audit.claimedKey, accessKey),
-		IsPresigned:   isPresigned,
-		Operation:     r.operation.name,
-		Bucket:        r.bucket,
-		Key:           r.key,
-		Prefix:        r.query.Get("prefix"),
-		Source:        describeCopySource(r.header.Get(copySourceHeader)),
-		Range:         r.getRequestedRange(),
-		UploadID:      r.query.Get("uploadId"),
-		Part:          r.query.Get("partNumber"),
-		Status:        r.observation.Status,
-		Error:         r.audit.errorCode,
-		BytesReceived: r.body.receivedBytes,
-		BytesSent:     r.observation.BytesSent,
-		Deletions:     r.audit.deletions,
+		RequestID:          r.id,
+		AccessKey:          cmp.Or(r.audit.claimedKey, accessKey),
+		IsPresigned:        isPresigned,
+		Operation:          r.operation.name,
+		Bucket:             r.bucket,
+		Key:                r.key,
+		Prefix:             r.query.Get("prefix"),
+		Source:             describeCopySource(r.header.Get(copySourceHeader)),
+		Range:              r.getRequestedRange(),
+		UploadID:           r.query.Get("uploadId"),
+		Part:               r.query.Get("partNumber"),
+		VersionID:          r.getAuditedVersionID(),
+		IsDeleteMarker:     r.version.isDeleteMarker,
+		SourceVersionID:    r.audit.sourceVersionID,
+		RemovedVersionIDs:  r.audit.removedVersionIDs,
+		Parameters:         r.audit.parameters,
+		BypassesGovernance: r.audit.bypassesGovernance,
+		Status:             r.observation.Status,
+		Error:              r.audit.errorCode,
+		BytesReceived:      r.body.receivedBytes,
+		BytesSent:          r.observation.BytesSent,
+		Deletions:          r.audit.deletions,
 	}
 	if r.audit.isAuthenticated {
-		entry.SetAuthenticatedKey(r.accessKey)
+		entry.SetAuthenticatedCaller(r.caller)
+	}
+	if asked := r.audit.assumption; asked != nil && r.caller.Session == nil {
+		entry.Role, entry.Session, entry.CreatedKey = asked.roleName, asked.sessionName, asked.createdKey
+		if r.audit.isAuthenticated {
+			entry.IsAuthenticated, entry.Subject, entry.Issuer = true, cmp.Or(asked.identity.Subject, r.caller.GetOwnerID()), asked.identity.Issuer
+		}
 	}
 	return entry
 }

@@ -11,6 +11,7 @@ import (
 	"skerry/internal/api/apierror"
 	"skerry/internal/api/s3xml"
 	"skerry/internal/api/sigv4"
+	"skerry/internal/object/access"
 	"skerry/internal/object/access/policy"
 	"skerry/internal/object/bucket"
 	"skerry/internal/object/codec"
@@ -71,7 +72,7 @@ func (r *request) listReadableBuckets(prefix, after string, minCount int) (entri
 		}
 		for _, bucket := range buckets {
 			after = bucket.Name
-			if r.authorize(permission{action: policy.ListAllMyBuckets, bucket: bucket.Name, coverage: someKey}) == nil {
+			if r.authorize(access.Permission{Request: policy.Request{Action: policy.ListAllMyBuckets, Bucket: bucket.Name}, Coverage: access.SomeKey}) == nil {
 				entries = append(entries, bucketEntry{bucket.Name, s3xml.FormatTime(bucket.Created), r.options.Region})
 			}
 		}
@@ -94,7 +95,14 @@ func (r *request) createBucket() error {
 	if err != nil {
 		return err
 	}
+	hasLock, err := r.authorizeLockOfNewBucket()
+	if err != nil {
+		return err
+	}
 	r.setHeader("Location", "/"+r.bucket)
+	if hasLock {
+		return r.writeEmpty(http.StatusOK, r.buckets.CreateBucketWithLock(r.ctx, r.bucket, tags...))
+	}
 	return r.writeEmpty(http.StatusOK, r.buckets.CreateBucket(r.ctx, r.bucket, tags...))
 }
 
@@ -131,7 +139,7 @@ func writeFixedXML[Document any](r *request, rootName string, document Document)
 // checkResourceExists looks up the object or bucket that the request names.
 func (r *request) checkResourceExists() (err error) {
 	if r.key != "" {
-		_, err = r.objects.StatObject(r.ctx, r.bucket, r.key)
+		_, err = r.statVersion()
 	} else {
 		_, err = r.buckets.GetBucket(r.ctx, r.bucket)
 	}

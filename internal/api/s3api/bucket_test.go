@@ -103,19 +103,18 @@ func TestFixedAnswers(t *testing.T) {
 func TestUnsupportedFeaturesChangeNothing(t *testing.T) {
 	f := newFixture(t, s3api.Options{})
 	for _, requestLine := range []string{
-		"PUT /bucket?versioning", "DELETE /bucket?policy", "PUT /bucket?replication", "POST /bucket", "PUT /bucket/key?retention",
+		"PUT /bucket?logging", "DELETE /bucket?website", "PUT /bucket?replication", "POST /bucket", "POST /bucket/key?restore",
 		"PUT /bucket/key?renameObject", "POST /bucket/key?select&select-type=2", "PUT /bucket/key?acl&tagging",
 	} {
 		f.sendRequest(requestLine, "").expectStatus("501 NotImplemented")
 	}
 	for _, header := range []string{
-		"x-amz-server-side-encryption: AES256", "x-amz-server-side-encryption-customer-key: key", "x-amz-object-lock-mode: COMPLIANCE",
+		"x-amz-server-side-encryption: AES256", "x-amz-server-side-encryption-customer-key: key",
 		"x-amz-grant-read: id=other", "x-amz-storage-class: GLACIER", "x-amz-write-offset-bytes: 0", "x-amz-checksum-sha512: AAAA",
 		"If-Unmodified-Since: " + pastDate,
 	} {
 		f.sendRequest("PUT /bucket/key", "", header).expectStatus("501 NotImplemented")
 	}
-	f.sendRequest("PUT /locked", "", "x-amz-bucket-object-lock-enabled: true").expectStatus("501 NotImplemented")
 	f.sendRequest("GET /", "").expectTexts("Bucket/Name", "bucket")
 	f.sendRequest("GET /bucket", "").expectStatus("200").expectTexts("Key")
 }

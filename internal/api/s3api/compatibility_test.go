@@ -20,8 +20,8 @@ import (
 func TestAbsentBucketConfigurations(t *testing.T) {
 	f := newFixture(t, s3api.Options{})
 	for subresource, expected := range map[string]string{
-		"policy": "404 NoSuchBucketPolicy", "encryption": "404 ServerSideEncryptionConfigurationNotFoundError",
-		"replication": "404 ReplicationConfigurationNotFoundError", "notification": "200", "requestPayment": "200",
+		"website": "404 NoSuchWebsiteConfiguration", "encryption": "404 ServerSideEncryptionConfigurationNotFoundError",
+		"replication": "404 ReplicationConfigurationNotFoundError", "requestPayment": "200",
 	} {
 		f.sendRequest("GET /bucket?"+subresource, "").expectStatus(expected)
 		f.sendRequest("GET /absent?"+subresource, "").expectStatus("404 NoSuchBucket")

@@ -72,14 +72,18 @@ func (c bucketConfiguration[Document]) storeDocument(r *request, data []byte) er
 	return r.buckets.SetBucketConfiguration(r.ctx, r.bucket, c.kind, data)
 }
 
-// readBoundedXML returns a body that is safe to pass to package strictxml.
-func (r *request) readBoundedXML(maxBytes int64) ([]byte, error) {
+func (r *request) readBoundedBody(maxBytes int64) ([]byte, error) {
 	body, err := r.openBody()
 	if err != nil {
 		return nil, err
 	}
 	body.Reader = http.MaxBytesReader(r.writer, io.NopCloser(body.Reader), maxBytes)
-	data, err := body.ReadAll()
+	return body.ReadAll()
+}
+
+// readBoundedXML returns a body that is safe to pass to package strictxml.
+func (r *request) readBoundedXML(maxBytes int64) ([]byte, error) {
+	data, err := r.readBoundedBody(maxBytes)
 	if err != nil {
 		return nil, err
 	}

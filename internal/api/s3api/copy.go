@@ -2,12 +2,14 @@ package s3api
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"skerry/internal/api/admission"
 	"skerry/internal/api/s3header"
 	"skerry/internal/api/s3xml"
 	"skerry/internal/object"
+	"skerry/internal/object/access"
 	"skerry/internal/object/access/policy"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/s3error"
@@ -43,16 +45,24 @@ func (r *request) copyObject() error {
 	if err != nil {
 		return err
 	}
+	if source.Bucket == r.bucket && source.Key == r.key {
+		// Such a copy changes the metadata of an unversioned object, and adds no version.
+		if _, err := r.clearUnversionedID(source.Bucket, &source.VersionID); err != nil {
+			return err
+		}
+	}
 	copyRequest := object.CopyRequest{
-		Bucket: r.bucket, Key: r.key, Source: source, Condition: condition, Algorithm: algorithm,
+		Bucket: r.bucket, Key: r.key, Source: source, Condition: condition, Algorithm: algorithm, Protection: r.protection,
 		Metadata: metadata, ReplaceMetadata: replaceMetadata, ReplaceTags: replaceTags,
-		TagDenial: cmp.Or(r.authorizeAction(policy.GetObjectTagging, source.Bucket, source.Key), r.authorizeAction(policy.PutObjectTagging, r.bucket, r.key)),
+		TagDenial: cmp.Or(r.authorizeActionOnVersion(policy.GetObjectTagging, source.Bucket, source.Key, source.VersionID),
+			r.authorizeAction(policy.PutObjectTagging, r.bucket, r.key)),
 	}
 	info, err := runWithKeepAlive(r, func() (codec.Info, error) { return r.objects.CopyObject(r.ctx, copyRequest) })
 	if err != nil {
-		return err
+		return translateSourceError(err)
 	}
 	r.setExpirationHeader(&info)
+	r.reportNewVersion(&info)
 	return writeXML(r, "CopyObjectResult", copyResult{s3xml.FormatTime(info.ModTime), s3xml.NewETag(info.ETag), newChecksumElement(info.Checksum), info.Checksum.Type()})
 }
 
@@ -74,9 +84,18 @@ func (r *request) copyPart() error {
 		return r.uploads.CopyPart(r.ctx, r.getUploadRef(), partNumber, source, sourceRange)
 	})
 	if err != nil {
-		return err
+		return translateSourceError(err)
 	}
+	r.reportSourceVersion(part.SourceVersionID)
 	return writeXML(r, "CopyPartResult", copyResult{s3xml.FormatTime(part.ModTime), s3xml.NewETag(part.ETag), newChecksumElement(part.Checksum), ""})
+}
+
+// translateSourceError avoids status 405, which would describe the destination.
+func translateSourceError(err error) error {
+	if errors.Is(err, s3error.ErrDeleteMarker) {
+		return fmt.Errorf("%w: the version ID of the copy source names a delete marker", s3error.ErrInvalidRequest)
+	}
+	return err
 }
 
 // admitCopy parses and authorizes the source, and moves the request to the upload gate.
@@ -86,7 +105,9 @@ func (r *request) admitCopy() (object.CopySource, error) {
 		return source, err
 	}
 	source.Condition = s3header.ParseReadCondition(r.header, copySourceHeader+"-")
-	if err := r.authorizeAction(policy.GetObject, source.Bucket, source.Key); err != nil {
+	r.audit.sourceVersionID = source.VersionID
+	needed := access.Permission{Request: policy.Request{Action: policy.GetObject, Bucket: source.Bucket, Key: source.Key}}
+	if err := r.authorizeVersion(needed, &source.VersionID); err != nil {
 		return source, err
 	}
 	return source, r.reserveBuffers(r.ctx, admission.Uploads, admission.TransferReservationBytes)

@@ -11,7 +11,6 @@ import (
 	"skerry/internal/api/s3header"
 	"skerry/internal/api/s3xml"
 	"skerry/internal/object"
-	"skerry/internal/object/access/policy"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/s3error"
 )
@@ -61,10 +60,12 @@ func (t *deleteTarget) UnmarshalXML(decoder *xml.Decoder, start xml.StartElement
 }
 
 type deleteOutcome struct {
-	Key       string
-	VersionID *string `xml:"VersionId"`
-	Code      string  `xml:",omitempty"`
-	Message   string  `xml:",omitempty"`
+	Key             string
+	VersionID       *string `xml:"VersionId"`
+	IsDeleteMarker  bool    `xml:"DeleteMarker,omitempty"`
+	MarkerVersionID string  `xml:"DeleteMarkerVersionId,omitempty"`
+	Code            string  `xml:",omitempty"`
+	Message         string  `xml:",omitempty"`
 }
 
 type deleteResult struct {
@@ -77,7 +78,17 @@ func (r *request) deleteObject() error {
 	if err != nil {
 		return err
 	}
-	return r.writeEmpty(http.StatusNoContent, r.objects.DeleteObject(r.ctx, r.bucket, r.key, condition))
+	if r.versionID != "" {
+		r.audit.removedVersionIDs = []string{r.versionID}
+	}
+	entry := object.DeleteEntry{Key: r.key, VersionID: r.versionID, Condition: condition, DataDenial: r.dataDenial}
+	bypass, err := r.authorizeRemovalBypass(&entry)
+	if err != nil {
+		return err
+	}
+	deleted, err := r.objects.DeleteVersion(r.ctx, r.bucket, entry)
+	r.reportVersion(&codec.Info{VersionID: deleted.VersionID, IsDeleteMarker: deleted.IsDeleteMarker})
+	return r.writeEmpty(http.StatusNoContent, bypass.explainRefusal(err))
 }
 
 func (r *request) deleteObjects() error {
@@ -93,29 +104,36 @@ func (r *request) deleteObjects() error {
 	}
 	var result deleteResult
 	retryableCount := 0
-	addOutcome := func(target deleteTarget, err error) {
-		deletion := audit.Deletion{Key: target.Key}
+	addOutcome := func(target deleteTarget, deleted object.Deletion, err error) {
+		outcome, deletion := describeDeletion(target, deleted)
 		if err != nil {
 			failure := r.reportError(err)
-			deletion.Error = failure.Code
+			deletion.Error, outcome.Code, outcome.Message = failure.Code, failure.Code, failure.Message
 			if failure.Status >= statusClientClosed && failure.Status != http.StatusNotImplemented {
 				retryableCount++
 			}
-			result.Errors = append(result.Errors, deleteOutcome{target.Key, target.VersionID, failure.Code, failure.Message})
+			result.Errors = append(result.Errors, outcome)
 		} else if !document.Quiet {
-			result.Deleted = append(result.Deleted, deleteOutcome{Key: target.Key, VersionID: target.VersionID})
+			result.Deleted = append(result.Deleted, outcome)
 		}
 		r.audit.deletions = append(r.audit.deletions, deletion)
 	}
 	var validTargets []deleteTarget
 	var entries []object.DeleteEntry
+	var bypasses []governanceBypass
 	for _, target := range document.Objects {
-		if err := cmp.Or(r.authorizeAction(policy.DeleteObject, r.bucket, target.Key), target.validate()); err != nil {
-			addOutcome(target, err)
+		entry := target.buildEntry()
+		var bypass governanceBypass
+		err := cmp.Or(r.authorizeDeletion(&entry), target.validate())
+		if err == nil {
+			bypass, err = r.authorizeRemovalBypass(&entry)
+		}
+		if err != nil {
+			addOutcome(target, object.Deletion{}, err)
 			continue
 		}
 		validTargets = append(validTargets, target)
-		entries = append(entries, target.buildEntry())
+		entries, bypasses = append(entries, entry), append(bypasses, bypass)
 	}
 	if err := r.ticket.AdmitBatch(r.ctx, len(document.Objects)); err != nil {
 		return err
@@ -127,7 +145,7 @@ func (r *request) deleteObjects() error {
 		return err
 	}
 	for i, err := range entryErrors {
-		addOutcome(validTargets[i], err)
+		addOutcome(validTargets[i], entries[i].Deleted, bypasses[i].explainRefusal(err))
 	}
 	// Clients retry only a failure of the whole request.
 	if err := r.body.sendTime.CheckRefusal(); err != nil {
@@ -158,5 +176,21 @@ func (t *deleteTarget) buildEntry() object.DeleteEntry {
 	if t.ETag != nil {
 		entry.Condition.IfMatch = *t.ETag
 	}
+	if t.VersionID != nil {
+		entry.VersionID = *t.VersionID
+	}
 	return entry
+}
+
+// describeDeletion returns the element of the response and the audit log's entry, both without an error.
+func describeDeletion(target deleteTarget, deleted object.Deletion) (deleteOutcome, audit.Deletion) {
+	outcome := deleteOutcome{Key: target.Key, VersionID: target.VersionID, IsDeleteMarker: deleted.IsDeleteMarker}
+	if deleted.IsDeleteMarker {
+		outcome.MarkerVersionID = deleted.VersionID
+	}
+	deletion := audit.Deletion{Key: target.Key, VersionID: deleted.VersionID, IsDeleteMarker: deleted.IsDeleteMarker}
+	if target.VersionID != nil {
+		deletion.VersionID, deletion.RemovedVersionID = "", *target.VersionID
+	}
+	return outcome, deletion
 }

@@ -12,7 +12,7 @@ import (
 
 	"skerry/internal/api/apierror"
 	"skerry/internal/api/httpserver"
-	"skerry/internal/object/access"
+	"skerry/internal/api/sts"
 )
 
 // statusClientClosed is the conventional status for a request that its client abandoned.
@@ -27,9 +27,9 @@ func (r *request) reportError(err error) apierror.Error {
 	if r.http.Context().Err() != nil || errors.Is(err, errClientDisconnected) || errors.Is(err, httpserver.ErrEvicted) {
 		return apierror.Error{Status: statusClientClosed, Code: "ClientDisconnected", Message: "the client closed the connection"}
 	}
-	if errors.Is(context.Cause(r.ctx), access.ErrUnknownKey) {
+	if isRevocation(context.Cause(r.ctx)) {
 		// A 403 would deny that an interrupted write may apply.
-		return apierror.Error{Status: http.StatusServiceUnavailable, Code: "ServiceUnavailable", Message: "the access key was revoked or expired during the request"}
+		return apierror.Error{Status: http.StatusServiceUnavailable, Code: "ServiceUnavailable", Message: "the access key was revoked or expired during the request, or has lost a permission"}
 	}
 	if second := time.Now().Unix(); r.lastErrorLogSecond.Swap(second) != second {
 		r.options.Logger.Warn("S3 request failed", "request_id", r.id, "operation", r.operation.name,
@@ -69,11 +69,12 @@ func (r *request) writeError(err error) {
 	if failure.Status != http.StatusRequestedRangeNotSatisfiable {
 		// The headers describe the result that was expected, except the one with which a draining server ends the connection.
 		maps.DeleteFunc(r.writer.Header(), func(name string, _ []string) bool { return name != "Connection" })
+		r.setDeleteMarkerHeaders(failure.Status)
 	}
 	encoded := bytes.NewBuffer(make([]byte, 0, 384))
 	start, end := "<Error>", "</Error>"
-	if r.operation.name == queryAPIName {
-		start, end = "<ErrorResponse><Error>", "</Error></ErrorResponse>"
+	if r.operation.isQuery {
+		start, end = `<ErrorResponse xmlns="`+sts.Namespace+`"><Error>`, "</Error></ErrorResponse>"
 	}
 	encoded.WriteString(xml.Header)
 	encoded.WriteString(start)

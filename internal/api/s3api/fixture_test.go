@@ -36,7 +36,10 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, options s3api.Options) *fixture {
-	cluster := testnode.Start(t, testnode.Options{ServerCount: 4})
+	return newFixtureOn(t, testnode.Start(t, testnode.Options{ServerCount: 4}), options)
+}
+
+func newFixtureOn(t testing.TB, cluster *testnode.Cluster, options s3api.Options) *fixture {
 	options.Objects, options.Keys = cluster.Nodes[0].Objects, cluster.Nodes[0].Keys
 	options.Buckets = cluster.Nodes[0].Buckets
 	options.Uploads = cluster.Nodes[0].Uploads

@@ -63,6 +63,7 @@ func (a *arguments) parseGetRequest() (read object.GetRequest, err error) {
 	read = object.GetRequest{
 		Bucket:    a.bucket,
 		Key:       a.key,
+		VersionID: a.versionID,
 		Range:     s3header.ParseRange(a.header.Get("Range")),
 		Condition: s3header.ParseReadCondition(a.header, ""),
 	}
@@ -81,15 +82,16 @@ func (a *arguments) matchesIfRange(info *codec.Info) bool {
 func formatHTTPTime(t time.Time) string { return t.UTC().Format(http.TimeFormat) }
 
 // handleReadError handles the failures whose response describes the object.
-func (w *response) handleReadError(info *codec.Info, err error) error {
+func (r *request) handleReadError(info *codec.Info, err error) error {
+	r.reportVersion(info)
 	switch {
 	case errors.Is(err, s3error.ErrNotModified):
-		w.setValidatorHeaders(info)
-		w.setHeader("Cache-Control", info.CacheControl)
-		w.setHeader("Expires", info.Expires)
-		return w.writeEmpty(http.StatusNotModified, nil)
+		r.setValidatorHeaders(info)
+		r.setHeader("Cache-Control", info.CacheControl)
+		r.setHeader("Expires", info.Expires)
+		return r.writeEmpty(http.StatusNotModified, nil)
 	case errors.Is(err, s3error.ErrInvalidRange):
-		w.setHeader("Content-Range", "bytes */"+strconv.FormatInt(info.Size, 10))
+		r.setHeader("Content-Range", "bytes */"+strconv.FormatInt(info.Size, 10))
 	}
 	return err
 }
@@ -104,7 +106,12 @@ func (r *request) setObjectHeaders(result *object.Object) (status int, err error
 		return 0, err
 	}
 	r.setValidatorHeaders(&result.Info)
-	r.setExpirationHeader(&result.Info)
+	r.reportVersion(&result.Info)
+	if r.versionID == "" {
+		r.setExpirationHeader(&result.Info)
+	}
+	r.setProtectionHeaders(result.Protection)
+	r.correctDateHeader()
 	r.setHeader("Accept-Ranges", "bytes")
 	r.setHeader("Content-Length", strconv.FormatInt(result.Length, 10))
 	if result.PartCount > 0 && r.query.Has("partNumber") {
@@ -123,6 +130,14 @@ func (r *request) setObjectHeaders(result *object.Object) (status int, err error
 	}
 	r.setHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", result.Offset, result.Offset+result.Length-1, result.Size))
 	return http.StatusPartialContent, nil
+}
+
+// correctDateHeader reports the time by which presigned URLs expire, if the local clock differs from it.
+// skerry-copy signs with this header, and a clock that is ahead would prolong its lease.
+func (r *request) correctDateHeader() {
+	if now := r.options.Keys.GetTime(); time.Now().Round(0).Sub(now).Abs() > time.Second {
+		r.setHeader("Date", formatHTTPTime(now))
+	}
 }
 
 func (r *request) setMetadataHeaders(metadata codec.Metadata) error {
@@ -178,7 +193,7 @@ func (r *request) setTagHeaders(tags []codec.Pair) error {
 	if directive == "" {
 		return nil
 	}
-	if err := r.authorizeAction(policy.GetObjectTagging, r.bucket, r.key); err != nil {
+	if err := r.authorizeActionOnVersion(policy.GetObjectTagging, r.bucket, r.key, r.versionID); err != nil {
 		return err
 	}
 	r.setHeader(s3header.TaggingHeader, s3header.FormatTaggingHeader(tags))

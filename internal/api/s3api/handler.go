@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"skerry/internal/api/sigv4"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
+	"skerry/internal/object/access/webidentity"
 	"skerry/internal/object/bucket"
 	"skerry/internal/object/bucketconfig"
 	"skerry/internal/object/multipart"
@@ -43,6 +45,10 @@ type Options struct {
 	Observe func(Observation)
 	// Encryption may be nil, for a cluster that may store plaintext.
 	Encryption EncryptionState
+	// TrustedProxies may name the client and its protocol for the conditions of policies.
+	TrustedProxies []netip.Prefix
+	// Issuers may be nil, for a cluster that trusts no web identity.
+	Issuers *webidentity.Verifier
 	// Audit may be nil.
 	Audit  *audit.Log
 	Logger *slog.Logger
@@ -75,6 +81,7 @@ type Handler struct {
 func NewHandler(options Options) *Handler {
 	options.Region = cmp.Or(options.Region, sigv4.DefaultRegion)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.Issuers = cmp.Or(options.Issuers, &webidentity.Verifier{})
 	if options.Admission == nil {
 		options.Admission = admission.NewController(admission.Options{})
 	}

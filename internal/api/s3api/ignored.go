@@ -22,19 +22,18 @@ var descriptiveHeaders = newNameSet(slices.Concat(copyConditionHeaders, []string
 	copySourceHeader, copyRangeHeader, metadataDirectiveHeader, taggingDirectiveHeader,
 	s3header.UserMetadataPrefix, s3header.TaggingHeader, storageClassHeader, cannedACLHeader, grantHeaderPrefix, redirectHeader,
 	s3header.ChecksumModeHeader, s3header.ChecksumAlgorithmHeader, s3header.ChecksumTypeHeader,
-	objectAttributesHeader, "X-Amz-Max-Parts", "X-Amz-Part-Number-Marker", objectSizeHeader, minimumSizeHeader,
+	objectAttributesHeader, "X-Amz-Max-Parts", "X-Amz-Part-Number-Marker", objectSizeHeader, minimumSizeHeader, s3header.BypassHeader,
 
 	// These are options of features that are always off.
 	"X-Amz-Optional-Object-Attributes",  // No object is archived.
 	"X-Amz-Object-Ownership",            // There is one owner.
-	"X-Amz-Bypass-Governance-Retention", // No object has a retention period.
 	"X-Amz-Object-Annotation-Directive", // No object has annotations.
 })...)
 
 // headersIgnoredByReads would restrict or protect a change. Without them, a read at most returns more than the client needs.
 var headersIgnoredByReads = newNameSet(slices.Concat(s3header.ListChecksumHeaders(), []string{
 	"Range", "If-Range", "If-None-Match", "If-Modified-Since", trailerHeader,
-	objectLockEnabledHeader, "X-Amz-Object-Lock-Mode", "X-Amz-Object-Lock-Retain-Until-Date", "X-Amz-Object-Lock-Legal-Hold", "X-Amz-Mfa",
+	objectLockEnabledHeader, s3header.RetentionModeHeader, s3header.RetainUntilHeader, s3header.LegalHoldHeader, "X-Amz-Mfa",
 })...)
 
 // getHeaderFamily returns the name under which the sets of this package list a header.

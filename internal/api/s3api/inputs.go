@@ -14,11 +14,7 @@ import (
 	"skerry/internal/object/s3error"
 )
 
-const (
-	storageClassHeader      = "X-Amz-Storage-Class"
-	objectLockEnabledHeader = "X-Amz-Bucket-Object-Lock-Enabled"
-	securityTokenHeader     = "X-Amz-Security-Token"
-)
+const storageClassHeader = "X-Amz-Storage-Class"
 
 // inputs names the parts of a request that an operation honours. Apart from the headers of ignored.go, a request with any
 // other is refused: to ignore a condition, a range or a checksum would change data against the client's intent.
@@ -31,7 +27,7 @@ type inputs struct {
 }
 
 // commonHeaders describe the signature, the payload or the client, and apply to every operation.
-var commonHeaders = newNameSet("X-Amz-Date", "X-Amz-Content-Sha256", securityTokenHeader, "Content-Md5", decodedLengthHeader,
+var commonHeaders = newNameSet("X-Amz-Date", "X-Amz-Content-Sha256", sigv4.TokenHeader, "Content-Md5", decodedLengthHeader,
 	"X-Amz-User-Agent",          // JavaScript SDK
 	"X-Amz-Api-Version",         // C++ SDK
 	"X-Amz-Te",                  // Java SDK: offers a response encoding, which the server may decline
@@ -88,8 +84,11 @@ func (op *operation) checkInputs(header http.Header, query url.Values, isVersion
 }
 
 // acceptsVersion2 is false if the holder of a Version 2 URL could select other data by changing or
-// removing a parameter of op, such as the prefix of a listing.
+// removing a parameter of op, such as the prefix of a listing, or could turn an upload into another change by adding one.
 func (op *operation) acceptsVersion2() bool {
+	if op.subresource != "" && !op.isRead() && !sigv4.IsSignedInVersion2(op.subresource) {
+		return false
+	}
 	for name := range op.parameters {
 		selectsPageOfSignedUpload := name == "max-parts" || name == "part-number-marker"
 		if !sigv4.IsSignedInVersion2(name) && !selectsPageOfSignedUpload {
@@ -144,7 +143,7 @@ func hasDifferentValues(values []string) bool {
 func checkHeaderValue(name, value string) error {
 	if value == "" {
 		switch name {
-		case cannedACLHeader, storageClassHeader, securityTokenHeader, s3header.TaggingHeader, "Range":
+		case cannedACLHeader, storageClassHeader, sigv4.TokenHeader, s3header.TaggingHeader, "Range":
 			return nil // clients send these for an unset option, and the default is what they mean
 		case "Content-Md5":
 			return apierror.New(http.StatusBadRequest, "InvalidDigest", "Content-MD5 is empty")
@@ -159,12 +158,8 @@ func checkHeaderValue(name, value string) error {
 		if _, err := http.ParseTime(value); err != nil {
 			return fmt.Errorf("%w: %s %q is not an HTTP date", s3error.ErrInvalidArgument, strings.ToLower(name), value)
 		}
-	case securityTokenHeader:
-		return apierror.NewUnsupported("a session token")
 	case storageClassHeader:
 		isSupported = value == standardStorageClass
-	case objectLockEnabledHeader:
-		isSupported = strings.EqualFold(value, "false")
 	case s3header.ChecksumModeHeader:
 		isSupported = strings.EqualFold(value, "ENABLED")
 	}
@@ -184,7 +179,7 @@ func (op *operation) checkParameter(name string, values []string, header http.He
 		return nil
 	case !op.parameters[name]:
 		return fmt.Errorf("%w: %s has no parameter %q", s3error.ErrInvalidArgument, op.name, name)
-	case name == "versionId":
+	case name == versionIDParameter:
 		return s3header.CheckVersionID(values[0])
 	default:
 		return nil

@@ -122,7 +122,7 @@ func TestRefusalsNameTheUnsupportedFeature(t *testing.T) {
 	unsigned := f.withSigner(nil)
 	expectCause(unsigned.sendRequest("POST /bucket", "form", "Content-Type: multipart/form-data; boundary=a"), "form upload")
 	expectCause(unsigned.sendRequest("GET /bucket?events=b&events=a&ping=10&prefix=&suffix=", ""), "events")
-	expectCause(unsigned.sendRequest("POST /", "Action=AssumeRole").expectTexts("ErrorResponse/Error/Code", "NotImplemented"), "STS")
+	unsigned.sendRequest("POST /", "Action=ListUsers").expectTexts("ErrorResponse/Error/Code", "InvalidAction")
 	expectCause(f.sendRequest("PUT /bucket?lifecycle", "<LifecycleConfiguration><Rule><Filter/><Status>Enabled</Status>"+
-		"<NoncurrentVersionExpiration/></Rule></LifecycleConfiguration>"), "Rule/NoncurrentVersionExpiration")
+		"<NoncurrentVersionTransition/></Rule></LifecycleConfiguration>"), "Rule/NoncurrentVersionTransition")
 }

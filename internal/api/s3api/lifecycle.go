@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"skerry/internal/object/access"
+	"skerry/internal/object/bucketconfig"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/lifecycle"
 	"skerry/internal/object/s3error"
@@ -45,10 +46,13 @@ func (r *request) putLifecycleRules() error {
 	if err != nil {
 		return err
 	}
-	if err := r.authorizeLifecycleRules(r.bucket, rules); err != nil {
+	if err := r.authorizeLifecycleRules(rules); err != nil {
 		return err
 	}
-	if authorID := r.options.Keys.GetAuthorID(r.accessKey); authorID != "" {
+	if err := r.buckets.RequireVersionSupport(); err != nil && rules.HasVersionElements() {
+		return err
+	}
+	if authorID := r.options.Keys.GetAuthorID(r.caller); authorID != "" {
 		data = lifecycle.AppendAuthor(data, authorID)
 	}
 	switch minimumSize := r.header.Get(minimumSizeHeader); minimumSize {
@@ -71,7 +75,7 @@ func (r *request) setExpirationHeader(info *codec.Info) {
 	if configuration.Lifecycle == nil {
 		return
 	}
-	if expiry := configuration.Lifecycle.FindObjectExpiry(lifecycle.NewObject(r.key, info)); expiry.IsScheduled() && !r.isAuthorRevoked(configuration.LifecycleAuthor) {
+	if expiry := configuration.Lifecycle.FindObjectExpiry(lifecycle.NewObject(r.key, info)); expiry.IsScheduled() && !r.areRulesStopped(configuration) {
 		r.setHeader("X-Amz-Expiration", `expiry-date="`+formatHTTPTime(expiry.Time)+`", rule-id="`+url.PathEscape(expiry.RuleID)+`"`)
 	}
 }
@@ -82,18 +86,23 @@ func (r *request) setAbortHeaders(initiated time.Time) {
 	if configuration.Lifecycle == nil {
 		return
 	}
-	if expiry := configuration.Lifecycle.FindUploadExpiry(r.key, initiated); expiry.IsScheduled() && !r.isAuthorRevoked(configuration.LifecycleAuthor) {
+	if expiry := configuration.Lifecycle.FindUploadExpiry(r.key, initiated); expiry.IsScheduled() && !r.areRulesStopped(configuration) {
 		r.setHeader("X-Amz-Abort-Date", formatHTTPTime(expiry.Time))
 		r.setHeader("X-Amz-Abort-Rule-Id", url.PathEscape(expiry.RuleID))
 	}
 }
 
-// isAuthorRevoked reports whether the revocation or expiry of the key with authorID has stopped its rules.
-func (r *request) isAuthorRevoked(authorID string) bool {
-	if authorID == "" {
+// areRulesStopped reports whether the author of the lifecycle rules has lost its key or its permissions.
+func (r *request) areRulesStopped(configuration bucketconfig.Configuration) bool {
+	if configuration.LifecycleAuthor == "" {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, authorLookupTimeout)
 	defer cancel()
-	return errors.Is(r.options.Keys.CheckAuthor(ctx, authorID), access.ErrUnknownKey)
+	author, err := r.options.Keys.FindAuthor(ctx, configuration.LifecycleAuthor)
+	if err != nil {
+		return errors.Is(err, access.ErrUnknownKey)
+	}
+	current, _, err := r.options.Configurations.GetAccess(ctx, r.bucket)
+	return err == nil && author.AuthorizeStoredRules(r.bucket, configuration.Lifecycle, current) != nil
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"skerry/internal/api/s3header"
 	"skerry/internal/api/s3xml"
 	"skerry/internal/api/sigv4"
 	"skerry/internal/object"
@@ -37,8 +36,6 @@ type objectPage struct {
 
 type objectEntry struct {
 	Key               string
-	VersionID         string `xml:"VersionId,omitempty"`
-	IsLatest          bool   `xml:",omitempty"`
 	LastModified      string
 	ETag              s3xml.ETag
 	ChecksumAlgorithm string             `xml:",omitempty"`
@@ -66,18 +63,9 @@ type listV2Result struct {
 	Contents              []objectEntry
 }
 
-type listVersionsResult struct {
-	objectPage
-	KeyMarker           string
-	VersionIDMarker     string        `xml:"VersionIdMarker"`
-	NextKeyMarker       string        `xml:",omitempty"`
-	NextVersionIDMarker string        `xml:"NextVersionIdMarker,omitempty"`
-	Versions            []objectEntry `xml:"Version"`
-}
-
 func (r *request) listObjectsV1() error {
 	marker := r.query.Get("marker")
-	page, entries, nextMarker, err := r.readObjectPage(marker, objectEntry{Owner: newOwner()})
+	page, entries, nextMarker, err := r.readObjectPage(marker, newOwner())
 	if err != nil {
 		return err
 	}
@@ -97,11 +85,11 @@ func (r *request) listObjectsV2() error {
 	if err != nil {
 		return err
 	}
-	var template objectEntry
+	var listedOwner *owner
 	if includesOwner {
-		template.Owner = newOwner()
+		listedOwner = newOwner()
 	}
-	page, entries, nextMarker, err := r.readObjectPage(cmp.Or(marker, startAfter), template)
+	page, entries, nextMarker, err := r.readObjectPage(cmp.Or(marker, startAfter), listedOwner)
 	if err != nil {
 		return err
 	}
@@ -118,29 +106,9 @@ func (r *request) listObjectsV2() error {
 	return writeXML(r, "ListBucketResult", result)
 }
 
-func (r *request) listObjectVersions() error {
-	marker, versionMarker := r.query.Get("key-marker"), r.query.Get("version-id-marker")
-	if err := s3header.CheckVersionID(cmp.Or(versionMarker, s3header.NullVersionID)); err != nil {
-		return err
-	}
-	page, entries, nextMarker, err := r.readObjectPage(marker, objectEntry{Owner: newOwner(), VersionID: s3header.NullVersionID, IsLatest: true})
-	if err != nil {
-		return err
-	}
-	result := listVersionsResult{objectPage: page, KeyMarker: page.encodeKey(marker), VersionIDMarker: versionMarker, Versions: entries}
-	if page.IsTruncated {
-		result.NextKeyMarker, result.NextVersionIDMarker = page.encodeKey(nextMarker), s3header.NullVersionID
-	}
-	return writeXML(r, "ListVersionsResult", result)
-}
-
-// readObjectPage lists the objects after marker. Each entry starts as a copy of template.
-func (r *request) readObjectPage(marker string, template objectEntry) (page objectPage, entries []objectEntry, nextMarker string, err error) {
-	page.Name = r.bucket
-	if page.listPage, page.MaxKeys, err = r.parseListArguments("max-keys"); err != nil {
-		return page, nil, "", err
-	}
-	includesMetadata, err := r.parseBoolean(metadataParameter)
+// readObjectPage lists the objects after marker. listedOwner may be nil.
+func (r *request) readObjectPage(marker string, listedOwner *owner) (page objectPage, entries []objectEntry, nextMarker string, err error) {
+	page, includesMetadata, err := r.parseObjectPage()
 	if err != nil {
 		return page, nil, "", err
 	}
@@ -152,39 +120,62 @@ func (r *request) readObjectPage(marker string, template objectEntry) (page obje
 		return page, nil, "", err
 	}
 	if page.EncodingType == "" && !s3xml.IsRepresentable(listing.NextMarker) {
-		listing.Objects, listing.Prefixes, listing.NextMarker = trimPage(listing.Objects, listing.Prefixes, listing.NextMarker)
+		trimPage(&listing)
 	}
 	if err := page.setResult(listing.Prefixes, listing.NextMarker, listing.Truncated); err != nil {
 		return page, nil, "", err
 	}
 	entries = make([]objectEntry, len(listing.Objects))
-	for i, summary := range listing.Objects {
-		entry := template
-		entry.Key, entry.Size, entry.StorageClass = page.encodeKey(summary.Key), summary.Size, standardStorageClass
-		entry.LastModified, entry.ETag = s3xml.FormatTime(summary.ModTime), s3xml.NewETag(summary.ETag)
-		entry.ChecksumAlgorithm, entry.ChecksumType = summary.Checksum.Algorithm.String(), summary.Checksum.Type()
-		if summary.Metadata != nil {
-			r.addListedMetadata(&entry, &summary)
-		}
-		entries[i] = entry
+	for i := range listing.Objects {
+		entries[i] = r.buildObjectEntry(&page, &listing.Objects[i], "")
+		entries[i].Owner = listedOwner
 	}
 	return page, entries, listing.NextMarker, nil
 }
 
+func (a *arguments) parseObjectPage() (page objectPage, includesMetadata bool, err error) {
+	page.Name = a.bucket
+	if page.listPage, page.MaxKeys, err = a.parseListArguments("max-keys"); err == nil {
+		includesMetadata, err = a.parseBoolean(metadataParameter)
+	}
+	return page, includesMetadata, err
+}
+
+// buildObjectEntry takes an empty versionID for a current version.
+func (r *request) buildObjectEntry(page *objectPage, summary *codec.Summary, versionID string) objectEntry {
+	entry := objectEntry{
+		Key: page.encodeKey(summary.Key), Size: summary.Size, StorageClass: standardStorageClass,
+		LastModified: s3xml.FormatTime(summary.ModTime), ETag: s3xml.NewETag(summary.ETag),
+		ChecksumAlgorithm: summary.Checksum.Algorithm.String(), ChecksumType: summary.Checksum.Type(),
+	}
+	if summary.Metadata != nil {
+		r.addListedMetadata(&entry, summary, versionID)
+	}
+	return entry
+}
+
 // trimPage ends a truncated page at its last entry that XML can represent, if it has one.
 // A client can then continue from the marker, the continuation token or the last key.
-func trimPage(objects []codec.Summary, prefixes []string, nextMarker string) ([]codec.Summary, []string, string) {
+func trimPage(listing *object.Listing) {
+	lastName, exists := findLastRepresentableName(listing.Objects, func(summary codec.Summary) string { return summary.Key }, listing.Prefixes)
+	if !exists {
+		return
+	}
+	listing.Objects = slices.DeleteFunc(listing.Objects, func(summary codec.Summary) bool { return summary.Key > lastName })
+	listing.Prefixes = slices.DeleteFunc(listing.Prefixes, func(prefix string) bool { return prefix > lastName })
+	listing.NextMarker = lastName
+}
+
+func findLastRepresentableName[Entry any](entries []Entry, getKey func(Entry) string, prefixes []string) (lastName string, exists bool) {
 	names := slices.Clone(prefixes)
-	for _, summary := range objects {
-		names = append(names, summary.Key)
+	for _, entry := range entries {
+		names = append(names, getKey(entry))
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return !s3xml.IsRepresentable(name) })
-	if len(names) > 0 {
-		nextMarker = slices.Max(names)
-		objects = slices.DeleteFunc(objects, func(summary codec.Summary) bool { return summary.Key > nextMarker })
-		prefixes = slices.DeleteFunc(prefixes, func(prefix string) bool { return prefix > nextMarker })
+	if len(names) == 0 {
+		return "", false
 	}
-	return objects, prefixes, nextMarker
+	return slices.Max(names), true
 }
 
 func (a *arguments) parseListArguments(limitName string) (page listPage, limit int, err error) {

@@ -25,13 +25,14 @@ type listedMetadata struct {
 }
 
 // addListedMetadata adds to entry the metadata that the access key could also read with other operations.
-func (r *request) addListedMetadata(entry *objectEntry, summary *codec.Summary) {
+// versionID is empty for a current version.
+func (r *request) addListedMetadata(entry *objectEntry, summary *codec.Summary, versionID string) {
 	// This listing has milliseconds, as in MinIO. With whole seconds, mc takes a fresh copy for older than its source.
 	entry.LastModified = summary.ModTime.UTC().Format(s3xml.TimeFormat)
-	if r.authorizeAction(policy.GetObject, r.bucket, summary.Key) == nil {
+	if r.authorizeActionOnVersion(policy.GetObject, r.bucket, summary.Key, versionID) == nil {
 		entry.UserMetadata = newListedMetadata(*summary.Metadata)
 	}
-	if r.authorizeAction(policy.GetObjectTagging, r.bucket, summary.Key) == nil {
+	if r.authorizeActionOnVersion(policy.GetObjectTagging, r.bucket, summary.Key, versionID) == nil {
 		entry.UserTags = s3header.FormatTaggingHeader(summary.Metadata.Tags)
 	}
 }

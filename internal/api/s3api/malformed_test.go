@@ -70,7 +70,7 @@ func TestDeleteObjectsFailsAsAWholeIfAKeyNeedsARetry(t *testing.T) {
 			fmt.Fprintf(&objects, "<Object><Key>%d</Key></Object>", index)
 		}
 		f := &fixture{t: t, address: "storage.test", signer: sigv4.NewSigner(testnode.AccessKey, testnode.SecretKey, sigv4.DefaultRegion)}
-		handler := s3api.NewHandler(s3api.Options{Buckets: node.Buckets, Objects: node.Objects, Keys: node.Keys})
+		handler := s3api.NewHandler(s3api.Options{Buckets: node.Buckets, Objects: node.Objects, Keys: node.Keys, Configurations: node.Configurations})
 		deleteObjects := func() *httptest.ResponseRecorder {
 			recorder := httptest.NewRecorder()
 			handler.ServeHTTP(recorder, f.buildRequest("POST /bucket?delete", "<Delete>"+objects.String()+"</Delete>"))

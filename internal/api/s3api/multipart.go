@@ -72,7 +72,7 @@ func (r *request) createUpload() error {
 		return err
 	}
 	upload, err := r.uploads.CreateUpload(r.ctx, multipart.CreateUploadRequest{
-		Bucket: r.bucket, Key: r.key, Metadata: metadata, Algorithm: algorithm, ChecksumType: checksumType, Condition: condition,
+		Bucket: r.bucket, Key: r.key, Metadata: metadata, Algorithm: algorithm, ChecksumType: checksumType, Condition: condition, Protection: r.protection,
 	})
 	if err != nil {
 		return err
@@ -107,7 +107,7 @@ func (r *request) completeUpload() error {
 		return err
 	}
 	completion := multipart.CompleteRequest{
-		UploadRef: r.getUploadRef(), Parts: parts, Checksum: checksum, ChecksumType: checksumType, Condition: condition,
+		UploadRef: r.getUploadRef(), Parts: parts, Checksum: checksum, ChecksumType: checksumType, Condition: condition, AuthorizeProtection: r.authorizeCompletion,
 	}
 	if size >= 0 {
 		completion.Size = new(int64(size))
@@ -121,6 +121,7 @@ func (r *request) completeUpload() error {
 		location.Scheme = "https"
 	}
 	r.setExpirationHeader(&info)
+	r.reportNewVersion(&info)
 	return writeXML(r, "CompleteMultipartUploadResult", completeResult{
 		location.String(), r.bucket, r.key, s3xml.NewETag(info.ETag), newChecksumElement(info.Checksum), info.Checksum.Type(),
 	})

@@ -7,20 +7,23 @@ import (
 	"skerry/internal/api/apierror"
 	"skerry/internal/api/s3header"
 	"skerry/internal/object/access/policy"
+	"skerry/internal/object/event"
 )
 
 // Inputs that several operations share.
 var (
-	versionInputs = acceptParameters("versionId")
+	versionInputs = acceptParameters(versionIDParameter)
 	listInputs    = acceptParameters("prefix", "delimiter", "encoding-type")
-	// objectListInputs are those of request.readObjectPage.
+	// objectListInputs are those of request.parseObjectPage.
 	objectListInputs = mergeInputs(listInputs, acceptParameters("max-keys"))
 	readInputs       = mergeInputs(versionInputs, acceptParameters("partNumber"), acceptParameters(s3header.ListOverrideParameters()...),
 		acceptHeaders("Range", "If-Range", "If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since"),
 		acceptHeaders(s3header.ChecksumModeHeader, taggingDirectiveHeader))
 
-	aclInputs      = mergeInputs(acceptHeaders(cannedACLHeader), refuseHeaders(grantHeaderPrefix))
-	metadataInputs = mergeInputs(aclInputs, refuseHeaders(redirectHeader),
+	aclInputs        = mergeInputs(acceptHeaders(cannedACLHeader), refuseHeaders(grantHeaderPrefix))
+	protectionInputs = acceptHeaders(s3header.RetentionModeHeader, s3header.RetainUntilHeader, s3header.LegalHoldHeader)
+	bypassInputs     = acceptHeaders(s3header.BypassHeader)
+	metadataInputs   = mergeInputs(aclInputs, protectionInputs, refuseHeaders(redirectHeader),
 		acceptHeaders(s3header.UserMetadataPrefix, s3header.TaggingHeader, storageClassHeader, encryptionHeader))
 	writeConditionInputs = acceptHeaders("If-Match", "If-None-Match")
 	copySourceInputs     = mergeInputs(refuseHeaders(copyRangeHeader), acceptHeaders(copySourceHeader), acceptHeaders(copyConditionHeaders...))
@@ -50,7 +53,7 @@ func listBucketOperations() []*operation {
 			objectListInputs, acceptParameters("key-marker", "version-id-marker", metadataParameter)),
 		newOperation("GET /bucket?uploads", "ListMultipartUploads", policy.ListBucketMultipartUploads, (*request).listUploads,
 			listInputs, acceptParameters("max-uploads", "key-marker", "upload-id-marker")),
-		newOperation("POST /bucket?delete", "DeleteObjects", policy.DeleteObject, (*request).deleteObjects, bodyInputs).withKeysInBody(),
+		newOperation("POST /bucket?delete", "DeleteObjects", policy.DeleteObject, (*request).deleteObjects, bodyInputs, bypassInputs).withKeysInBody().withEvent(event.Delete),
 	}
 }
 
@@ -64,6 +67,11 @@ func listConfigurationOperations() []*operation {
 		newOperation("GET /bucket?encryption", "GetBucketEncryption", policy.GetEncryptionConfiguration, (*request).getBucketEncryption),
 		newOperation("PUT /bucket?encryption", "PutBucketEncryption", policy.PutEncryptionConfiguration, (*request).putBucketEncryption, bodyInputs),
 		newOperation("DELETE /bucket?encryption", "DeleteBucketEncryption", policy.PutEncryptionConfiguration, (*request).deleteBucketEncryption),
+		newOperation("GET /bucket?versioning", "GetBucketVersioning", policy.GetBucketVersioning, (*request).getBucketVersioning),
+		newOperation("PUT /bucket?versioning", "PutBucketVersioning", policy.PutBucketVersioning, (*request).putBucketVersioning, bodyInputs),
+		newOperation("GET /bucket?object-lock", "GetObjectLockConfiguration", policy.GetBucketObjectLockConfiguration, (*request).getObjectLockConfiguration),
+		newOperation("PUT /bucket?object-lock", "PutObjectLockConfiguration", policy.PutBucketObjectLockConfiguration, (*request).putObjectLockConfiguration,
+			bodyInputs, acceptHeaders(lockTokenHeader)),
 		newOperation("GET /bucket?cors", "GetBucketCors", policy.GetBucketCORS, (*request).getCORSRules),
 		newOperation("PUT /bucket?cors", "PutBucketCors", policy.PutBucketCORS, (*request).putCORSRules, bodyInputs),
 		newOperation("DELETE /bucket?cors", "DeleteBucketCors", policy.PutBucketCORS, (*request).deleteCORSRules),
@@ -73,11 +81,21 @@ func listConfigurationOperations() []*operation {
 		newOperation("PUT /bucket?lifecycle", "PutBucketLifecycleConfiguration", policy.PutLifecycleConfiguration, (*request).putLifecycleRules,
 			bodyInputs, acceptHeaders(minimumSizeHeader)),
 		newOperation("DELETE /bucket?lifecycle", "DeleteBucketLifecycle", policy.PutLifecycleConfiguration, (*request).deleteLifecycleRules),
+		newOperation("GET /bucket?notification", "GetBucketNotificationConfiguration", policy.GetBucketNotification, (*request).getNotificationRules),
+		newOperation("PUT /bucket?notification", "PutBucketNotificationConfiguration", policy.PutBucketNotification, (*request).putNotificationRules,
+			bodyInputs, acceptHeaders(skipValidationHeader)),
+		newOperation("GET /bucket?policy", "GetBucketPolicy", policy.GetBucketPolicy, (*request).getBucketPolicy),
+		newOperation("PUT /bucket?policy", "PutBucketPolicy", policy.PutBucketPolicy, (*request).putBucketPolicy, bodyInputs, acceptHeaders(selfAccessHeader)),
+		newOperation("DELETE /bucket?policy", "DeleteBucketPolicy", policy.DeleteBucketPolicy, (*request).deleteBucketPolicy),
+		newOperation("GET /bucket?policyStatus", "GetBucketPolicyStatus", policy.GetBucketPolicyStatus, (*request).getBucketPolicyStatus),
+		newOperation("GET /bucket?publicAccessBlock", "GetPublicAccessBlock", policy.GetBucketPublicAccessBlock, (*request).getPublicAccessBlock),
+		newOperation("PUT /bucket?publicAccessBlock", "PutPublicAccessBlock", policy.PutBucketPublicAccessBlock, (*request).putPublicAccessBlock, bodyInputs),
+		newOperation("DELETE /bucket?publicAccessBlock", "DeletePublicAccessBlock", policy.PutBucketPublicAccessBlock, (*request).deletePublicAccessBlock),
 	}
 }
 
 // listFixedOperations answers for the bucket features that cannot be enabled as S3 does for a
-// bucket without them. Clients do not read 501 as "absent": mc, for one, shows the bucket as public.
+// bucket without them. Clients do not read 501 as "absent".
 func listFixedOperations() []*operation {
 	reportAbsence := func(code string) func(*request) error {
 		return func(r *request) error {
@@ -88,15 +106,9 @@ func listFixedOperations() []*operation {
 		return func(r *request) error { return writeFixedXML(r, rootName, document) }
 	}
 	return []*operation{
-		newOperation("GET /bucket?policy", "GetBucketPolicy", policy.GetBucketPolicy, reportAbsence("NoSuchBucketPolicy")),
-		newOperation("GET /bucket?policyStatus", "GetBucketPolicyStatus", policy.GetBucketPolicyStatus, reportAbsence("NoSuchBucketPolicy")),
-		newOperation("GET /bucket?object-lock", "GetObjectLockConfiguration", policy.GetBucketObjectLockConfiguration, reportAbsence("ObjectLockConfigurationNotFoundError")),
 		newOperation("GET /bucket?replication", "GetBucketReplication", policy.GetReplicationConfiguration, reportAbsence("ReplicationConfigurationNotFoundError")),
 		newOperation("GET /bucket?website", "GetBucketWebsite", policy.GetBucketWebsite, reportAbsence("NoSuchWebsiteConfiguration")),
 		newOperation("GET /bucket?ownershipControls", "GetBucketOwnershipControls", policy.GetBucketOwnershipControls, reportAbsence("OwnershipControlsNotFoundError")),
-		newOperation("GET /bucket?publicAccessBlock", "GetPublicAccessBlock", policy.GetBucketPublicAccessBlock, reportAbsence("NoSuchPublicAccessBlockConfiguration")),
-		newOperation("GET /bucket?versioning", "GetBucketVersioning", policy.GetBucketVersioning, reportDocument("VersioningConfiguration", "")),
-		newOperation("GET /bucket?notification", "GetBucketNotificationConfiguration", policy.GetBucketNotification, reportDocument("NotificationConfiguration", "")),
 		newOperation("GET /bucket?logging", "GetBucketLogging", policy.GetBucketLogging, reportDocument("BucketLoggingStatus", "")),
 		newOperation("GET /bucket?accelerate", "GetBucketAccelerateConfiguration", policy.GetAccelerateConfiguration, reportDocument("AccelerateConfiguration", "")),
 		newOperation("GET /bucket?requestPayment", "GetBucketRequestPayment", policy.GetBucketRequestPayment,
@@ -109,25 +121,32 @@ func listObjectOperations() []*operation {
 		newOperation("GET /bucket/key", "GetObject", policy.GetObject, (*request).getObject, readInputs),
 		newOperation("HEAD /bucket/key", "HeadObject", policy.GetObject, (*request).headObject, readInputs),
 		newOperation("PUT /bucket/key", "PutObject", policy.PutObject, (*request).putObject,
-			dataInputs, metadataInputs, writeConditionInputs, checksumTypeInputs).withClass(objectUpload),
+			dataInputs, metadataInputs, writeConditionInputs, checksumTypeInputs).withClass(objectUpload).withEvent(event.Put),
 		newOperation("COPY /bucket/key", "CopyObject", policy.PutObject, (*request).copyObject,
-			copySourceInputs, metadataInputs, writeConditionInputs, algorithmInputs, acceptHeaders(metadataDirectiveHeader, taggingDirectiveHeader)),
-		newOperation("DELETE /bucket/key", "DeleteObject", policy.DeleteObject, (*request).deleteObject, versionInputs, writeConditionInputs).withClass(objectDeletion),
+			copySourceInputs, metadataInputs, writeConditionInputs, algorithmInputs, acceptHeaders(metadataDirectiveHeader, taggingDirectiveHeader)).withEvent(event.Copy),
+		newOperation("DELETE /bucket/key", "DeleteObject", policy.DeleteObject, (*request).deleteObject,
+			versionInputs, writeConditionInputs, bypassInputs).withClass(objectDeletion).withEvent(event.Delete),
 		newOperation("GET /bucket/key?attributes", "GetObjectAttributes", policy.GetObject, (*request).getObjectAttributes,
 			versionInputs, acceptHeaders(objectAttributesHeader, "X-Amz-Max-Parts", "X-Amz-Part-Number-Marker")).withAction(policy.GetObjectAttributes),
 		newOperation("GET /bucket/key?tagging", "GetObjectTagging", policy.GetObjectTagging, (*request).getTagging, versionInputs),
 		newOperation("PUT /bucket/key?tagging", "PutObjectTagging", policy.PutObjectTagging, (*request).putTagging, versionInputs, bodyInputs),
 		newOperation("DELETE /bucket/key?tagging", "DeleteObjectTagging", policy.DeleteObjectTagging, (*request).deleteTagging, versionInputs),
+		newOperation("GET /bucket/key?retention", "GetObjectRetention", policy.GetObjectRetention, (*request).getRetention, versionInputs),
+		newOperation("PUT /bucket/key?retention", "PutObjectRetention", policy.PutObjectRetention, (*request).putRetention,
+			versionInputs, bodyInputs, bypassInputs).withConditionsInBody(),
+		newOperation("GET /bucket/key?legal-hold", "GetObjectLegalHold", policy.GetObjectLegalHold, (*request).getLegalHold, versionInputs),
+		newOperation("PUT /bucket/key?legal-hold", "PutObjectLegalHold", policy.PutObjectLegalHold, (*request).putLegalHold,
+			versionInputs, bodyInputs).withConditionsInBody(),
 		newOperation("GET /bucket/key?acl", "GetObjectAcl", policy.GetObjectACL, (*request).getACL, versionInputs),
 		newOperation("PUT /bucket/key?acl", "PutObjectAcl", policy.PutObjectACL, (*request).putACL, versionInputs, bodyInputs, aclInputs),
 
 		newOperation("POST /bucket/key?uploads", "CreateMultipartUpload", policy.PutObject, (*request).createUpload,
-			metadataInputs, writeConditionInputs, algorithmInputs, checksumTypeInputs),
-		newOperation("PUT /bucket/key?uploadId", "UploadPart", policy.PutObject, (*request).uploadPart, dataInputs, acceptParameters("partNumber")).withClass(partUpload),
+			metadataInputs, writeConditionInputs, algorithmInputs, checksumTypeInputs).asUploadStep(),
+		newOperation("PUT /bucket/key?uploadId", "UploadPart", policy.PutObject, (*request).uploadPart, dataInputs, acceptParameters("partNumber")).withClass(partUpload).asUploadStep(),
 		newOperation("COPY /bucket/key?uploadId", "UploadPartCopy", policy.PutObject, (*request).copyPart,
-			copySourceInputs, acceptParameters("partNumber"), acceptHeaders(copyRangeHeader)),
+			copySourceInputs, acceptParameters("partNumber"), acceptHeaders(copyRangeHeader)).asUploadStep(),
 		newOperation("POST /bucket/key?uploadId", "CompleteMultipartUpload", policy.PutObject, (*request).completeUpload,
-			inputs{hasBody: true}, checksumInputs, checksumTypeInputs, writeConditionInputs, acceptHeaders(objectSizeHeader, encryptionHeader)),
+			inputs{hasBody: true}, checksumInputs, checksumTypeInputs, writeConditionInputs, protectionInputs, acceptHeaders(objectSizeHeader, encryptionHeader)).withEvent(event.CompleteUpload),
 		newOperation("DELETE /bucket/key?uploadId", "AbortMultipartUpload", policy.AbortMultipartUpload, (*request).abortUpload),
 		newOperation("GET /bucket/key?uploadId", "ListParts", policy.ListMultipartUploadParts, (*request).listParts, acceptParameters("max-parts", "part-number-marker")),
 	}
@@ -139,7 +158,6 @@ func listUnsupportedOperations() []*operation {
 	listenInputs := acceptParameters("prefix", "suffix", "ping")
 	return []*operation{
 		newUnsupportedOperation("POST /bucket", "PostObject", "an HTML form upload"),
-		newUnsupportedOperation("POST /", queryAPIName, "a request to STS, IAM or another service than S3"),
 		newUnsupportedOperation("GET /?events", "ListenNotification", "listening for events", listenInputs),
 		newUnsupportedOperation("GET /bucket?events", "ListenBucketNotification", "listening for events", listenInputs),
 	}

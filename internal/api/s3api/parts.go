@@ -89,8 +89,8 @@ func (r *request) getObjectAttributes() error {
 	if err != nil {
 		return err
 	}
-	info, parts, err := r.objects.GetObjectParts(r.ctx, r.bucket, r.key)
-	if err != nil {
+	info, parts, err := r.objects.GetVersionParts(r.ctx, r.bucket, r.key, r.versionID)
+	if r.reportVersion(&info); err != nil {
 		return err
 	}
 	var result attributesResult

@@ -66,9 +66,6 @@ func (r *request) openPayload() (body object.Body, trailer http.Header, err erro
 	if trailer != nil || r.http.ContentLength < 0 {
 		body.Reader = &trailerChecker{source: body.Reader, request: r.http, trailer: trailer}
 	}
-	if r.http.ContentLength != 0 && r.body.prefetched == nil {
-		body.Reader = &accessKeyChecker{source: body.Reader, request: r}
-	}
 	return body, trailer, nil
 }
 

@@ -2,114 +2,237 @@ package s3api
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"fmt"
 	"net/http"
-	"net/url"
+	"slices"
+	"sync"
+	"time"
 
 	"skerry/internal/api/apierror"
+	"skerry/internal/api/audit"
 	"skerry/internal/api/s3header"
+	"skerry/internal/kv/sendtime"
+	"skerry/internal/object"
 	"skerry/internal/object/access"
 	"skerry/internal/object/access/policy"
 	"skerry/internal/object/lifecycle"
 )
 
-// coverage says to which object keys a permission refers.
-type coverage uint8
-
-const (
-	// exactKey is the key itself, or the bucket if the key is empty.
-	exactKey coverage = iota
-	// everyKeyWithPrefix is every possible key that starts with the key.
-	everyKeyWithPrefix
-	// someKey checks only what holds for the whole bucket. Each key needs its own permission afterwards.
-	someKey
-)
-
-// permission is one action that a request needs.
-type permission struct {
-	action      policy.Action
-	bucket, key string
-	coverage    coverage
-}
-
-// authorizer decides what one authenticated request may do.
+// authorizer remembers why one request may proceed, so that a change of a bucket policy can end it.
 type authorizer struct {
-	accessKey       *access.Key
-	conditionValues url.Values
+	caller     access.Caller
+	conditions policy.Context
+
+	// grantMutex guards grants, which concurrent writes of the request check again.
+	grantMutex sync.Mutex
+	grants     []bucketGrant // of the request's bucket and its copy source
 }
 
-// authorize is the only function that grants access.
-func (a authorizer) authorize(needed permission) error {
-	role := access.ReadWrite
-	if needed.action.IsRead() {
-		role = access.ReadOnly
+// bucketGrant has the permissions that a request has obtained in one bucket.
+type bucketGrant struct {
+	bucket      string
+	permissions []access.Permission
+	// checked is a setting under which all permissions hold, unless isMixed.
+	checked *policy.BucketAccess
+	isMixed bool
+}
+
+// authorize gives access.Caller.Authorize the conditions and the bucket policy. Every permission of a request passes through it.
+func (r *request) authorize(needed access.Permission) error {
+	needed.Context = cmp.Or(needed.Context, &r.conditions)
+	needed.Prefix, needed.Delimiter = r.query.Get("prefix"), r.query.Get("delimiter")
+	if !r.caller.DependsOnBucket(&needed) {
+		return r.caller.Authorize(needed, nil)
 	}
-	switch {
-	case !a.accessKey.Role.Includes(access.ReadOnly):
-		return newDenial("access key %s has role %v, which cannot use S3", a.accessKey.ID, a.accessKey.Role)
-	case needed.bucket != "" && !a.accessKey.Allows(role, needed.bucket):
-		return newDenial("access key %s has no %s access to bucket %q", a.accessKey.ID, role, needed.bucket)
-	case a.accessKey.Policy == nil, needed.coverage == someKey:
-		return nil
-	case needed.coverage == everyKeyWithPrefix:
-		if a.accessKey.Policy.AllowsPrefix(needed.action, needed.bucket, needed.key) {
-			return nil
+	current, _, err := r.options.Configurations.GetAccess(r.ctx, needed.Bucket)
+	if err != nil {
+		return err
+	}
+	if err := r.caller.Authorize(needed, current); err != nil {
+		return err
+	}
+	r.recordGrant(needed, current)
+	return nil
+}
+
+func (a *authorizer) recordGrant(granted access.Permission, checked *policy.BucketAccess) {
+	a.grantMutex.Lock()
+	defer a.grantMutex.Unlock()
+	index := slices.IndexFunc(a.grants, func(grant bucketGrant) bool { return grant.bucket == granted.Bucket })
+	if index < 0 {
+		index = len(a.grants)
+		a.grants = append(a.grants, bucketGrant{bucket: granted.Bucket, checked: checked})
+	}
+	grant := &a.grants[index]
+	grant.permissions = append(grant.permissions, granted)
+	grant.isMixed = grant.isMixed || grant.checked != checked
+}
+
+// recheckGrants fails if a bucket policy no longer gives the request one of its permissions.
+// The answer holds until validUntil, a value of stall.Monitor.Now.
+func (r *request) recheckGrants(ctx context.Context) (validUntil time.Duration, err error) {
+	validUntil = sendtime.NoDeadline
+	for index := 0; ; index++ {
+		bucket, exists := r.findGrantedBucket(index)
+		if !exists {
+			return validUntil, nil
 		}
-		return newDenial("the policy of access key %s does not allow %s on every key that starts with %q", a.accessKey.ID, needed.action, needed.bucket+"/"+needed.key)
+		current, accessValidUntil, err := r.options.Configurations.GetAccess(ctx, bucket)
+		if err == nil {
+			err = r.recheckGrant(index, current)
+		}
+		if err != nil {
+			return 0, err
+		}
+		validUntil = min(validUntil, accessValidUntil)
 	}
-	evaluated := policy.Request{Action: needed.action, Bucket: needed.bucket, Key: needed.key, Prefix: a.conditionValues.Get("prefix"), Delimiter: a.conditionValues.Get("delimiter")}
-	if a.accessKey.Policy.Allows(evaluated) {
+}
+
+func (a *authorizer) findGrantedBucket(index int) (bucket string, exists bool) {
+	a.grantMutex.Lock()
+	defer a.grantMutex.Unlock()
+	if index >= len(a.grants) {
+		return "", false
+	}
+	return a.grants[index].bucket, true
+}
+
+func (a *authorizer) recheckGrant(index int, current *policy.BucketAccess) error {
+	a.grantMutex.Lock()
+	defer a.grantMutex.Unlock()
+	grant := &a.grants[index]
+	if grant.checked == current && !grant.isMixed {
 		return nil
 	}
-	return newDenial("the policy of access key %s does not allow %s on %q", a.accessKey.ID, needed.action, needed.bucket+"/"+cmp.Or(needed.key, evaluated.Prefix))
+	for _, needed := range grant.permissions {
+		if err := a.caller.Authorize(needed, current); err != nil {
+			return err
+		}
+	}
+	grant.checked, grant.isMixed = current, false
+	return nil
+}
+
+func (r *request) authorizeAction(action policy.Action, bucket, key string) error {
+	return r.authorize(access.Permission{Request: policy.Request{Action: action, Bucket: bucket, Key: key}})
+}
+
+// authorizeOperation covers the resource of the URL. The header must have no ignored entries.
+func (r *request) authorizeOperation() error {
+	r.readConditions()
+	if err := r.readProtectionHeaders(); err != nil {
+		return err
+	}
+	if r.operation.parameters[versionIDParameter] {
+		r.versionID = r.query.Get(versionIDParameter)
+	}
+	for _, action := range r.operation.actions {
+		needed := access.Permission{Request: policy.Request{Action: action, Bucket: r.bucket, Key: r.key}, Coverage: r.operation.coverage}
+		if err := r.authorizeResource(needed); err != nil {
+			return err
+		}
+	}
+	if r.header.Get(s3header.TaggingHeader) != "" {
+		if err := r.authorizeAction(policy.PutObjectTagging, r.bucket, r.key); err != nil {
+			return err
+		}
+	}
+	return r.authorizeProtectionHeaders()
+}
+
+// authorizeResource checks needed for the version that the URL names.
+func (r *request) authorizeResource(needed access.Permission) error {
+	if needed.Action != policy.DeleteObject {
+		return r.authorizeVersion(needed, &r.versionID)
+	}
+	entry := object.DeleteEntry{VersionID: r.versionID}
+	err := r.authorizeDeleteEntry(needed, &entry)
+	r.versionID, r.dataDenial = entry.VersionID, entry.DataDenial
+	if needed.Coverage == access.SomeKey && errors.Is(err, access.ErrDenied) {
+		if needed.Action = policy.DeleteObjectVersion; r.authorize(needed) == nil {
+			return nil // The body may name only versions.
+		}
+	}
+	return err
+}
+
+// readConditions gives a header the value of a condition key only where it has the effect that a policy relies on.
+func (r *request) readConditions() {
+	r.conditions.SourceIP, r.conditions.IsSecure = audit.IdentifyClient(r.http, r.options.TrustedProxies)
+	r.conditions.IsUploadStep = r.operation.isUploadStep
+	if r.operation.isRead() || r.operation.isUploadStep || !r.operation.headers["If-Match"] {
+		return
+	}
+	r.conditions.IfMatch = r.header.Get("If-Match")
+	// With an ETag instead, the write can replace an object.
+	if r.header.Get("If-None-Match") == "*" {
+		r.conditions.IfNoneMatch = "*"
+	}
+}
+
+// authorizeDeletion covers one key of DeleteObjects, whose ETag is its If-Match condition.
+func (r *request) authorizeDeletion(entry *object.DeleteEntry) error {
+	needed := access.Permission{Request: policy.Request{Action: policy.DeleteObject, Bucket: r.bucket, Key: entry.Key}}
+	if entry.Condition.IfMatch != "" {
+		conditions := r.conditions
+		conditions.IfMatch, needed.Context = entry.Condition.IfMatch, &conditions
+	}
+	return r.authorizeDeleteEntry(needed, entry)
 }
 
 func newDenial(format string, arguments ...any) error {
 	return apierror.New(http.StatusForbidden, "AccessDenied", format, arguments...)
 }
 
-func (a authorizer) authorizeAction(action policy.Action, bucket, key string) error {
-	return a.authorize(permission{action: action, bucket: bucket, key: key, coverage: exactKey})
-}
-
-// authorizeOperation covers the resource of the URL. header must have no ignored entries.
-func (a authorizer) authorizeOperation(op *operation, bucket, key string, header http.Header) (err error) {
-	for _, action := range op.actions {
-		err = cmp.Or(err, a.authorize(permission{action: action, bucket: bucket, key: key, coverage: op.coverage}))
-	}
-	if err == nil && header.Get(s3header.TaggingHeader) != "" {
-		return a.authorizeAction(policy.PutObjectTagging, bucket, key)
-	}
-	return err
-}
-
-// authorizeLifecycleRules keeps a key from deleting through a rule what it may not delete itself.
-func (a authorizer) authorizeLifecycleRules(bucket string, rules *lifecycle.Configuration) error {
-	authorizePrefixes := func(action policy.Action, prefixes []string) error {
-		for _, prefix := range prefixes {
-			if err := a.authorize(permission{action: action, bucket: bucket, key: prefix, coverage: everyKeyWithPrefix}); err != nil {
-				return err
-			}
+func (r *request) authorizeLifecycleRules(rules *lifecycle.Configuration) error {
+	for _, needed := range access.ListRulePermissions(r.bucket, rules) {
+		if err := r.authorize(needed); err != nil {
+			return err
 		}
-		return nil
 	}
-	return cmp.Or(authorizePrefixes(policy.DeleteObject, rules.ListObjectPrefixes()), authorizePrefixes(policy.AbortMultipartUpload, rules.ListUploadPrefixes()))
+	return nil
 }
 
-// authorizeObjectTags keeps a key that may neither delete nor overwrite an object from making it expire.
-// It reads the stored rules, because the expiry does.
+// authorizeObjectTags keeps a caller from making an object expire if it may neither delete nor overwrite it,
+// and a version if it may not remove it.
 func (r *request) authorizeObjectTags(tags []tag) error {
-	denial := r.authorizeAction(policy.DeleteObject, r.bucket, r.key)
-	if denial == nil || r.authorizeAction(policy.PutObject, r.bucket, r.key) == nil {
+	deletionErr := r.authorizeAction(policy.DeleteObject, r.bucket, r.key)
+	if errors.Is(deletionErr, access.ErrDenied) {
+		if err := r.authorizeAction(policy.PutObject, r.bucket, r.key); !errors.Is(err, access.ErrDenied) {
+			deletionErr = err
+		}
+	}
+	removalErr := r.authorize(access.Permission{Request: policy.Request{Action: policy.DeleteObjectVersion, Bucket: r.bucket, Key: r.key}, DestroysVersions: true})
+	if deletionErr == nil && removalErr == nil {
 		return nil
 	}
-	rules, err := lifecycleConfiguration.loadDocument(r.ctx, r.buckets, r.bucket)
+	rules, err := r.loadRulesForTags(deletionErr != nil)
 	if rules == nil {
 		return err
 	}
 	for _, added := range tags {
-		if rules.IsExpiryTag(r.key, lifecycle.Tag(added)) {
-			return newDenial("a lifecycle rule deletes objects with the tag %q, and %v", added.Name, denial)
+		if deletionErr != nil && rules.IsExpiryTag(r.key, lifecycle.Tag(added)) {
+			return fmt.Errorf("a lifecycle rule deletes objects with the tag %q, and %w", added.Name, deletionErr)
+		}
+		if removalErr != nil && rules.IsNoncurrentExpiryTag(r.key, lifecycle.Tag(added)) {
+			return fmt.Errorf("a lifecycle rule removes versions with the tag %q, and %w", added.Name, removalErr)
 		}
 	}
 	return nil
+}
+
+// loadRulesForTags returns nil without rules. If a tag could delete the current object, it reads the stored rules, because the expiry does.
+// Otherwise the cache suffices. The tags of an unversioned object need no rules, so they still depend only on its own set.
+func (r *request) loadRulesForTags(protectsObject bool) (*lifecycle.Configuration, error) {
+	if !protectsObject && !r.buckets.PeekVersioning(r.bucket).KeepsVersions() {
+		if cached, isKnown := r.options.Configurations.TryGetConfiguration(r.ctx, r.bucket); isKnown {
+			return cached.Lifecycle, nil
+		}
+		if versioning, err := r.buckets.ReadVersioning(r.ctx, r.bucket, r.key); err != nil || !versioning.KeepsVersions() {
+			return nil, err
+		}
+	}
+	return lifecycleConfiguration.loadDocument(r.ctx, r.buckets, r.bucket)
 }

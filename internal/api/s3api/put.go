@@ -29,7 +29,9 @@ func (r *request) putObject() error {
 	if err != nil {
 		return err
 	}
-	info, err := r.objects.PutObject(r.ctx, object.PutRequest{Bucket: r.bucket, Key: r.key, Body: body, Metadata: metadata, Condition: condition})
+	info, err := r.objects.PutObject(r.ctx, object.PutRequest{
+		Bucket: r.bucket, Key: r.key, Body: body, Metadata: metadata, Condition: condition, Protection: r.protection, AdmitInline: r.ticket.AddWriteCredits,
+	})
 	if errors.Is(err, s3error.ErrPreconditionFailed) || errors.Is(err, s3error.ErrNoSuchKey) {
 		r.discardUnreadBody()
 	}
@@ -37,6 +39,7 @@ func (r *request) putObject() error {
 		return err
 	}
 	r.setExpirationHeader(&info)
+	r.reportNewVersion(&info)
 	r.writeUploadResult(info.ETag, info.Checksum, info.Checksum.Type())
 	return nil
 }

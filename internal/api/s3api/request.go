@@ -14,7 +14,9 @@ import (
 	"skerry/internal/api/httpserver"
 	"skerry/internal/api/s3header"
 	"skerry/internal/api/sigv4"
+	"skerry/internal/api/sts"
 	"skerry/internal/base/stall"
+	"skerry/internal/object/event"
 )
 
 // request executes one S3 request. Its embedded parts do one job each.
@@ -35,6 +37,11 @@ type request struct {
 	response
 	body  bodyReader
 	audit auditDetails
+
+	version         reportedVersion
+	knownVersioning bucketVersioning
+	// dataDenial is the object.DeleteEntry.DataDenial of DeleteObject.
+	dataDenial error
 }
 
 func newRequest(h *Handler, w http.ResponseWriter, httpRequest *http.Request) *request {
@@ -67,6 +74,9 @@ func (r *request) serve(hostBucket string) error {
 		r.operation, r.vary = preflightOperation, preflightOperation.vary
 		return r.servePreflight()
 	}
+	if r.http.Method == http.MethodPost && r.bucket == "" && r.key == "" {
+		return sts.TranslateError(r.serveSTS())
+	}
 	r.prepareCORSHeaders()
 	if r.http.URL.RawQuery != "" {
 		r.query = r.http.URL.Query() // authenticate rejects a malformed query
@@ -80,17 +90,23 @@ func (r *request) serve(hostBucket string) error {
 	if routeErr == nil && !op.isRead() && r.connection != nil {
 		arrival = r.connection.Stalls().BeginArrival(r.sentAfter)
 	}
-	if err := r.authenticate(hostBucket); err != nil {
+	err := r.authenticate(hostBucket)
+	if errors.Is(err, sigv4.ErrAnonymous) {
+		err = r.admitAnonymous()
+	}
+	if err != nil {
 		return err
 	}
 	r.removeImpliedCacheControl()
 	defer r.watchAccessKey()()
-	r.ctx = r.options.Admission.WithAccessKey(r.ctx, r.accessKey.ID)
+	if !r.caller.IsAnonymous() {
+		r.ctx = r.options.Admission.WithAccessKey(r.ctx, r.caller.GetOwnerID())
+	}
 	if routeErr != nil {
 		return routeErr
 	}
 	op.removeIgnoredHeaders(r.header)
-	if err := r.authorizeOperation(op, r.bucket, r.key, r.header); err != nil {
+	if err := r.authorizeOperation(); err != nil {
 		return err
 	}
 	if err := op.checkInputs(r.header, r.query, r.authorization.IsVersion2); err != nil {
@@ -114,32 +130,35 @@ func (r *request) serve(hostBucket string) error {
 			return err
 		}
 	}
-	if !op.isRead() {
-		if err := r.checkAccessKey(); err != nil {
-			return err
-		}
-	}
 	if err := r.checkArrivalAge(); err != nil {
 		return err
 	}
+	if op.eventType != 0 {
+		r.ctx = event.WithOrigin(r.ctx, r)
+	}
 	r.hasUnconfirmedKey = op.isRead()
-	err := op.serve(r)
+	err = op.serve(r)
 	return cmp.Or(r.confirmAccessKey(), err) // An error such as NoSuchKey also describes the bucket.
 }
 
 func (r *request) authenticate(hostBucket string) (err error) {
-	r.authorization, err = r.verifier.Verify(r.http, hostBucket, func(id string) (string, error) {
-		r.audit.claimedKey = id
-		key, err := r.options.Keys.LookupKey(r.ctx, id)
-		if err != nil {
-			return "", err
-		}
-		r.authorizer = authorizer{accessKey: key, conditionValues: r.query}
-		return string(key.Secret), nil
-	})
-	if r.accessKey != nil {
+	r.authorization, err = r.verifier.Verify(r.http, hostBucket, r.lookUpSecret)
+	return r.finishAuthentication(err)
+}
+
+// lookUpSecret sets the caller, which is only a claim until the signature is verified.
+func (r *request) lookUpSecret(accessKeyID string) (string, error) {
+	r.audit.claimedKey = accessKeyID
+	caller, secret, err := r.options.Keys.LookupCaller(r.ctx, accessKeyID, sigv4.FindSessionToken(r.header, r.query))
+	r.caller = caller
+	return string(secret), err
+}
+
+// finishAuthentication takes the result of the signature's verification.
+func (r *request) finishAuthentication(err error) error {
+	if r.caller.Key != nil {
 		isMatch := !errors.Is(err, sigv4.ErrSignatureMismatch)
-		if err := r.options.Admission.AdmitLogin(r.ctx, r.http, string(r.accessKey.Secret), isMatch); err != nil {
+		if err := r.options.Admission.AdmitLogin(r.ctx, r.http, string(r.caller.Key.Secret), isMatch); err != nil {
 			return err
 		}
 	}
@@ -156,19 +175,6 @@ func (r *request) removeImpliedCacheControl() {
 	if r.header.Get("Pragma") == "no-cache" && slices.Equal(r.header["Cache-Control"], []string{"no-cache"}) && !r.authorization.IsHeaderSigned("Cache-Control") {
 		r.header.Del("Cache-Control")
 	}
-}
-
-// confirmAccessKey looks up the key of a read again, before its response starts. A machine that was frozen
-// with its clock trusts its cached keys until it hears from a peer, which the read's quorum guarantees.
-func (r *request) confirmAccessKey() error {
-	if !r.hasUnconfirmedKey {
-		return nil
-	}
-	r.hasUnconfirmedKey = false
-	if r.options.Keys.HasExpired(r.authorization.ExpiresAt) {
-		return sigv4.ErrExpired
-	}
-	return r.checkAccessKey()
 }
 
 func (r *request) releaseResources() {

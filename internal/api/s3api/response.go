@@ -101,7 +101,15 @@ func (w *response) Write(p []byte) (n int, err error) {
 	return n, nil
 }
 
-func (w *response) writeAndFlush(p []byte) (int, error) {
-	n, err := w.writer.Write(p)
-	return n, cmp.Or(err, http.NewResponseController(w.writer).Flush())
+func (w *response) writeAndFlush(p []byte) (n int, err error) {
+	write := func() (err error) {
+		n, err = w.writer.Write(p)
+		return cmp.Or(err, http.NewResponseController(w.writer).Flush())
+	}
+	if w.held.connection == nil {
+		err = write()
+	} else {
+		err = w.held.connection.CoalesceWrites(len(p), write)
+	}
+	return n, err
 }

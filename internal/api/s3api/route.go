@@ -9,7 +9,9 @@ import (
 	"strings"
 
 	"skerry/internal/api/apierror"
+	"skerry/internal/object/access"
 	"skerry/internal/object/access/policy"
+	"skerry/internal/object/event"
 	"skerry/internal/object/s3error"
 )
 
@@ -19,9 +21,6 @@ const (
 	bucketResource  = "/bucket"
 	objectResource  = "/bucket/key"
 )
-
-// queryAPIName stands for all operations of AWS's query protocol, which names them in a form.
-const queryAPIName = "QueryAPI"
 
 // route selects an operation.
 type route struct {
@@ -52,11 +51,17 @@ type operation struct {
 	name string
 	// actions are needed on the resource of the URL. serve authorizes any resource that the headers or the body name.
 	actions []policy.Action
-	// coverage is someKey if only the body names the objects.
-	coverage coverage
-	class    admissionClass
-	vary     string // the Vary header; empty if responses are not cacheable
-	serve    func(*request) error
+	// coverage is access.SomeKey if only the body names the objects, or has the values of the conditions.
+	coverage access.Coverage
+	// isUploadStep is the value of policy.Context.IsUploadStep.
+	isUploadStep bool
+	class        admissionClass
+	vary         string // the Vary header; empty if responses are not cacheable
+	serve        func(*request) error
+	// eventType is zero unless the operation creates or deletes objects.
+	eventType event.Type
+	// isQuery marks an action of AWS's query protocol, which has no route and another form of errors.
+	isQuery bool
 	// refusal, if set, is the answer to every request, and replaces serve.
 	refusal error
 }
@@ -98,10 +103,18 @@ func (op *operation) withClass(class admissionClass) *operation {
 	return op
 }
 
-func (op *operation) withKeysInBody() *operation {
-	op.coverage = someKey
+func (op *operation) asUploadStep() *operation {
+	op.isUploadStep = true
 	return op
 }
+
+func (op *operation) withKeysInBody() *operation {
+	op.coverage = access.SomeKey
+	return op
+}
+
+// withConditionsInBody leaves the decision to serve, unless no statement could allow the operation.
+func (op *operation) withConditionsInBody() *operation { return op.withKeysInBody() }
 
 func (op *operation) isRead() bool {
 	return op.method == http.MethodGet || op.method == http.MethodHead

@@ -17,6 +17,7 @@ import (
 	"skerry/internal/object/lifecycle"
 	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/testnode"
+	"skerry/internal/testutil/testobject"
 	"skerry/internal/testutil/virtualtime"
 )
 
@@ -54,6 +55,6 @@ func TestRulesNameTheirAuthorFromFormatVersion4(t *testing.T) {
 		require.Equal(t, key.ID, readAuthor())
 		storeRules(testnode.AccessKey, testnode.SecretKey)
 		require.NotEmpty(t, readAuthor())
-		require.NoError(t, node.Keys.CheckAuthor(t.Context(), readAuthor()))
+		require.NoError(t, testobject.GetError(node.Keys.FindAuthor(t.Context(), readAuthor())))
 	})
 }

@@ -95,7 +95,7 @@ func (r *request) deleteTagging() error {
 
 func (r *request) loadTags() ([]codec.Pair, error) {
 	if r.key != "" {
-		info, err := r.objects.StatObject(r.ctx, r.bucket, r.key)
+		info, err := r.statVersion()
 		return info.Tags, err
 	}
 	tags, err := r.buckets.GetBucketTags(r.ctx, r.bucket)
@@ -107,7 +107,9 @@ func (r *request) loadTags() ([]codec.Pair, error) {
 
 func (r *request) storeTags(tags []codec.Pair) error {
 	if r.key != "" {
-		return r.objects.SetObjectTags(r.ctx, r.bucket, r.key, tags)
+		info, err := r.objects.SetVersionTags(r.ctx, r.bucket, r.key, r.versionID, tags)
+		r.reportVersion(&info)
+		return err
 	}
 	return r.buckets.SetBucketTags(r.ctx, r.bucket, tags)
 }

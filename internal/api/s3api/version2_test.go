@@ -19,10 +19,14 @@ import (
 
 // presignVersion2 returns the query string that authorizes a GET of resource with the root key.
 func (f *fixture) presignVersion2(resource string) string {
+	return f.presignMethodInVersion2(http.MethodGet, resource)
+}
+
+func (f *fixture) presignMethodInVersion2(method, resource string) string {
 	root := f.cluster.Config.ListRootKeys()[0]
 	expires := fmt.Sprint(time.Now().Add(time.Hour).Unix())
 	mac := hmac.New(sha1.New, []byte(root.SecretKey))
-	fmt.Fprintf(mac, "GET\n\n\n%s\n%s", expires, resource)
+	fmt.Fprintf(mac, "%s\n\n\n%s\n%s", method, expires, resource)
 	signature := base64.StdEncoding.EncodeToString(mac.Sum(nil))
 	return url.Values{"AWSAccessKeyId": {root.AccessKey}, "Expires": {expires}, "Signature": {signature}}.Encode()
 }
@@ -48,4 +52,13 @@ func TestVersion2IsRefusedWhereUnsignedParametersSelectData(t *testing.T) {
 	query := httptest.NewRequest(http.MethodGet, "/-/admin/locate?bucket=bucket&key=private/patient&"+f.presignVersion2("/-/admin/locate"), nil)
 	f.cluster.Nodes[0].NewHTTPHandler(f.cluster.Config, slog.New(slog.DiscardHandler)).ServeHTTP(response, query)
 	assert.Equal(t, http.StatusUnauthorized, response.Code)
+}
+
+func TestVersion2UploadURLChangesNoObjectLock(t *testing.T) {
+	t.Parallel()
+	f := newLockedFixture(t, s3api.Options{})
+	browser, signature := f.withSigner(nil), f.presignMethodInVersion2(http.MethodPut, "/bucket/old")
+	browser.sendRequest("PUT /bucket/old?"+signature, "data").expectStatus("200")
+	browser.sendRequest("PUT /bucket/old?legal-hold&"+signature, formatLegalHold("OFF")).expectStatus("400 InvalidRequest")
+	browser.sendRequest("PUT /bucket/old?retention&"+signature, formatRetention("COMPLIANCE", laterDate)).expectStatus("400 InvalidRequest")
 }

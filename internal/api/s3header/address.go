@@ -4,11 +4,9 @@ import (
 	"fmt"
 	"strings"
 
+	"skerry/internal/kv/record"
 	"skerry/internal/object/s3error"
 )
-
-// NullVersionID is the version of every object.
-const NullVersionID = "null"
 
 const minBucketNameLength = 3
 
@@ -41,10 +39,10 @@ func SplitPath(path, hostBucket string) (bucket, key string) {
 	return bucket, key
 }
 
-// CheckVersionID accepts the only version that an unversioned bucket has.
-func CheckVersionID(versionID string) error {
-	if versionID == NullVersionID {
-		return nil
+// CheckVersionID refuses text that no version can have as its ID.
+func CheckVersionID(text string) error {
+	if _, isValid := record.ParseVersionID(text); !isValid || text == "" {
+		return fmt.Errorf("%w: %.64q is not a version ID", s3error.ErrInvalidArgument, text)
 	}
-	return fmt.Errorf("%w: version ID %q; buckets are unversioned, so only %q is valid", s3error.ErrInvalidArgument, versionID, NullVersionID)
+	return nil
 }

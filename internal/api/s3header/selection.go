@@ -69,7 +69,7 @@ func ParseCopySource(text string) (source object.CopySource, err error) {
 	if err != nil || source.Bucket == "" || source.Key == "" {
 		return source, fmt.Errorf("%w: x-amz-copy-source %q is not a URL-encoded BUCKET/KEY", s3error.ErrInvalidArgument, text)
 	}
-	if hasVersion {
+	if source.VersionID = versionID; hasVersion {
 		return source, CheckVersionID(versionID)
 	}
 	return source, nil

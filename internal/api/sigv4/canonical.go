@@ -1,4 +1,4 @@
-// Package sigv4 signs and verifies S3 requests: AWS Signature Version 4 in
+// Package sigv4 signs and verifies S3 and STS requests: AWS Signature Version 4 in
 // headers, URLs and aws-chunked bodies, and Signature Version 2 in URLs.
 package sigv4
 
@@ -26,12 +26,16 @@ const (
 	streamingUnsignedTrailer = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
 )
 
+// TokenHeader has the session token of a temporary credential.
+const TokenHeader = "X-Amz-Security-Token"
+
 // DefaultRegion is the region that S3 clients use when none is configured.
 const DefaultRegion = "us-east-1"
 
 const (
 	algorithm         = "AWS4-HMAC-SHA256"
-	scopeSuffix       = "/s3/aws4_request"
+	s3ScopeSuffix     = "/s3/aws4_request"
+	stsScopeSuffix    = "/sts/aws4_request"
 	timestampFormat   = "20060102T150405Z"
 	dateLength        = len("20060102")
 	payloadHashHeader = "X-Amz-Content-Sha256"

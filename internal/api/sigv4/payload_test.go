@@ -21,7 +21,7 @@ func decodePayload(payloadHash, seed, body string) (string, http.Header, error) 
 	authorization := Authorization{
 		payloadHash: payloadHash,
 		timestamp:   "20130524T000000Z",
-		key:         deriveKey(keyID{exampleSecretKey, "20130524/us-east-1" + scopeSuffix}),
+		key:         deriveKey(keyID{exampleSecretKey, "20130524/us-east-1" + s3ScopeSuffix}),
 	}
 	copy(authorization.seed[:], seed)
 	trailer := http.Header{}

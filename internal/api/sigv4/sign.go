@@ -10,12 +10,25 @@ import (
 // Signer signs outgoing requests with one access key. It is safe for concurrent use.
 type Signer struct {
 	accessKey, secretKey, region string
+	sessionToken, scopeSuffix    string
 	keys                         keyCache
 }
 
 // NewSigner returns a Signer for the S3 service in region.
 func NewSigner(accessKey, secretKey, region string) *Signer {
-	return &Signer{accessKey: accessKey, secretKey: secretKey, region: region}
+	return &Signer{accessKey: accessKey, secretKey: secretKey, region: region, scopeSuffix: s3ScopeSuffix}
+}
+
+// WithSessionToken returns a Signer for the temporary credential that has the keys of s and token.
+func (s *Signer) WithSessionToken(token string) *Signer {
+	return &Signer{accessKey: s.accessKey, secretKey: s.secretKey, region: s.region, sessionToken: token, scopeSuffix: s.scopeSuffix}
+}
+
+// ForSTS returns a Signer with the credential of s for the Security Token Service.
+func (s *Signer) ForSTS() *Signer {
+	signer := s.WithSessionToken(s.sessionToken)
+	signer.scopeSuffix = stsScopeSuffix
+	return signer
 }
 
 // Sign sets the Authorization header of r. The signature covers the method,
@@ -28,6 +41,9 @@ func (s *Signer) SignAt(r *http.Request, payloadHash string, now time.Time) {
 	timestamp, key := s.getKeyAt(now)
 	r.Header[dateHeader] = []string{timestamp}
 	r.Header[payloadHashHeader] = []string{payloadHash}
+	if s.sessionToken != "" {
+		r.Header[TokenHeader] = []string{s.sessionToken}
+	}
 	canonical := newCanonicalRequest(r, payloadHash)
 	digest := canonical.computeDigest()
 	result := key.signDigest(algorithm, timestamp, digest[:])
@@ -44,6 +60,9 @@ func (s *Signer) Presign(r *http.Request, lifetime time.Duration) {
 	query.Set("X-Amz-Credential", s.accessKey+"/"+key.scope)
 	query.Set(dateHeader, timestamp)
 	query.Set("X-Amz-Expires", strconv.Itoa(int(lifetime/time.Second)))
+	if s.sessionToken != "" {
+		query.Set(TokenHeader, s.sessionToken)
+	}
 	query.Set("X-Amz-SignedHeaders", canonical.signedHeaders)
 	digest := canonical.computeDigest()
 	result := key.signDigest(algorithm, timestamp, digest[:])
@@ -53,7 +72,7 @@ func (s *Signer) Presign(r *http.Request, lifetime time.Duration) {
 
 func (s *Signer) getKeyAt(now time.Time) (timestamp string, key *signingKey) {
 	timestamp = now.UTC().Format(timestampFormat)
-	return timestamp, s.keys.getKey(keyID{s.secretKey, timestamp[:dateLength] + "/" + s.region + scopeSuffix})
+	return timestamp, s.keys.getKey(keyID{s.secretKey, timestamp[:dateLength] + "/" + s.region + s.scopeSuffix})
 }
 
 func newCanonicalRequest(r *http.Request, payloadHash string) canonicalRequest {

@@ -63,6 +63,7 @@ func (a *Authorization) IsHeaderSigned(name string) bool { return isListed(a.sig
 type claim struct {
 	accessKey, scope, signedHeaders, signature, timestamp, payloadHash string
 	signedAt, expiresAt                                                time.Time
+	scopeSuffix                                                        string // names the expected service
 }
 
 // Verify checks the signature of r, made for any region. hostBucket is the
@@ -70,10 +71,22 @@ type claim struct {
 // getSecret is returned unchanged. The x-amz-* query parameters
 // are copied into r.Header, because S3 treats them as headers.
 func (v *Verifier) Verify(r *http.Request, hostBucket string, getSecret func(accessKey string) (string, error)) (Authorization, error) {
+	return v.verifyClaim(r, hostBucket, claim{scopeSuffix: s3ScopeSuffix}, getSecret)
+}
+
+// VerifyForm is Verify for a request to STS, whose whole body is form. Only a signature in the header covers that.
+func (v *Verifier) VerifyForm(r *http.Request, form []byte, getSecret func(accessKey string) (string, error)) (Authorization, error) {
+	if r.Header.Get("Authorization") == "" {
+		return Authorization{}, ErrAnonymous
+	}
+	return v.verifyClaim(r, "", claim{scopeSuffix: stsScopeSuffix, payloadHash: HashPayload(form)}, getSecret)
+}
+
+// verifyClaim fills in the fields that claimed lacks.
+func (v *Verifier) verifyClaim(r *http.Request, hostBucket string, claimed claim, getSecret func(string) (string, error)) (Authorization, error) {
 	var (
-		query   url.Values
-		claimed claim
-		err     error
+		query url.Values
+		err   error
 	)
 	if r.URL.RawQuery != "" {
 		if query, err = url.ParseQuery(r.URL.RawQuery); err != nil {
@@ -155,7 +168,7 @@ func (c *claim) parseHeader(authorization string, header http.Header) error {
 		return ErrClockSkew
 	}
 	c.signedAt = signedAt
-	c.payloadHash = cmp.Or(header.Get(payloadHashHeader), EmptyPayloadHash)
+	c.payloadHash = cmp.Or(c.payloadHash, header.Get(payloadHashHeader), EmptyPayloadHash)
 	return c.parseCredential(credential, ErrMalformedHeader)
 }
 
@@ -186,13 +199,13 @@ func (c *claim) parseQuery(query url.Values) error {
 // parseCredential completes the claim. Its errors wrap category.
 func (c *claim) parseCredential(credential string, category error) error {
 	c.accessKey, c.scope, _ = strings.Cut(credential, "/")
-	dateAndRegion, hasSuffix := strings.CutSuffix(c.scope, scopeSuffix)
+	dateAndRegion, hasSuffix := strings.CutSuffix(c.scope, c.scopeSuffix)
 	date, region, hasRegion := strings.Cut(dateAndRegion, "/")
 	switch {
 	case c.signedHeaders == "" || c.signature == "":
 		return fmt.Errorf("%w: SignedHeaders and Signature are required", category)
 	case !hasSuffix || !hasRegion || len(region) > maxRegionLength || strings.Contains(region, "/"):
-		return fmt.Errorf("%w: Credential must have the format ACCESS_KEY/DATE/REGION%s", category, scopeSuffix)
+		return fmt.Errorf("%w: Credential must have the format ACCESS_KEY/DATE/REGION%s", category, c.scopeSuffix)
 	case date != c.timestamp[:dateLength]:
 		return fmt.Errorf("%w: the Credential date differs from the request date %s", category, c.timestamp)
 	}
@@ -268,4 +281,10 @@ func FindClaimedKey(r *http.Request) (accessKey string, isPresigned bool) {
 	}
 	accessKey, _, _ = strings.Cut(credential, "/")
 	return accessKey, header == "" && accessKey != ""
+}
+
+// FindSessionToken returns the token of a temporary credential, or "". The signature covers it in the header and in the query.
+func FindSessionToken(header http.Header, query url.Values) string {
+	// boto3 writes the name in lower case in a Version 2 URL.
+	return cmp.Or(header.Get(TokenHeader), query.Get(TokenHeader), query.Get("x-amz-security-token"))
 }

@@ -30,6 +30,10 @@ const (
 	Expiry
 	Move
 	Compaction
+	// Index owns the reads of a disk's index, whose callers are unknown.
+	Index
+	// TaskCount is above all of these.
+	TaskCount
 
 	accessKeyBit Owner = 1 << 31
 	shortWorkBit Owner = 1 << 30
@@ -37,7 +41,7 @@ const (
 
 var taskNames = map[Owner]string{
 	System: "system", Anonymous: "anonymous", Repair: "repair", CatchUp: "catch-up", Sweep: "sweep",
-	Purge: "purge", Collection: "collection", Expiry: "expiry", Move: "move", Compaction: "compaction",
+	Purge: "purge", Collection: "collection", Expiry: "expiry", Move: "move", Compaction: "compaction", Index: "index",
 }
 
 // HashAccessKey returns the owner of the requests of an access key. Two keys that collide have one share.

@@ -112,6 +112,11 @@ func (q *Queue[Value]) Push(owner Owner, cost int64, value Value, now time.Time)
 	return entry
 }
 
+// MoveToFront makes entry the next of its owner. It is for the rest of work that was interrupted.
+func (q *Queue[Value]) MoveToFront(entry *Entry[Value]) {
+	entry.state.entries.MoveToFront(entry.element)
+}
+
 // Peek returns the entry that should start next, or nil if the queue is empty.
 func (q *Queue[Value]) Peek() *Entry[Value] {
 	if q.length == 0 {

@@ -21,5 +21,8 @@ func (i Instant) Add(offset time.Duration) Instant {
 	return Instant{monitor: i.monitor + offset, wall: i.wall.Add(offset)}
 }
 
+// GetMonitorTime returns the value of Monitor.Now at i.
+func (i Instant) GetMonitorTime() time.Duration { return i.monitor }
+
 // IsZero reports whether i is the zero value.
 func (i Instant) IsZero() bool { return i.wall.IsZero() }

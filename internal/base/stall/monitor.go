@@ -27,6 +27,7 @@ type Monitor struct {
 	origin      time.Time
 	frozenTotal atomic.Int64 // nanoseconds that the system's clock did not count
 	lastReading atomic.Int64
+	assumedAt   atomic.Int64 // the value of Now at the latest AssumeFreeze, or 0
 
 	mutex  sync.Mutex // serializes the changes of frozenTotal and stalls
 	stalls atomic.Pointer[[]interval]
@@ -81,6 +82,18 @@ func (m *Monitor) AdvanceTo(earliest time.Duration) {
 	m.recordStall(interval{start: now, end: earliest, isFreeze: true})
 	m.frozenTotal.Add(int64(earliest - now))
 	m.lastReading.Store(int64(earliest))
+}
+
+// AssumeFreeze records a possible freeze of unknown duration, and advances Now by minDuration.
+func (m *Monitor) AssumeFreeze(minDuration time.Duration) {
+	now := m.Now()
+	m.assumedAt.Store(int64(now))
+	m.AdvanceTo(now + minDuration)
+}
+
+// HasAssumedFreezeSince reports whether AssumeFreeze was called at or after since, a value of Now.
+func (m *Monitor) HasAssumedFreezeSince(since time.Duration) bool {
+	return time.Duration(m.assumedAt.Load()) >= since
 }
 
 // FindLatestStallEnd returns the value of Now at the end of the latest stall of at least minDuration, or 0.

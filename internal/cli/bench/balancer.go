@@ -13,12 +13,16 @@ import (
 
 const (
 	// An endpoint that sent no response for probeInterval is probed, so a
-	// paused server is ejected within 2*probeInterval + probeTimeout, and a busy
-	// one gets no probes.
+	// paused server is ejected within 2*probeInterval + probeTimeout.
 	probeInterval = 100 * time.Millisecond
 	probeTimeout  = 250 * time.Millisecond
 	// Other S3 servers answer probePath with a 4xx status, which passes too.
 	probePath = "/-/health/ready"
+	// Like packaging/haproxy.cfg, the balancer avoids a server that answers with overloadedHeader.
+	// loadCheckPath costs the server no messages.
+	loadCheckPath     = "/-/health/live"
+	overloadedHeader  = "X-Skerry-Overloaded"
+	loadCheckInterval = 250 * time.Millisecond
 )
 
 // balancer spreads requests over the endpoints that pass their health check.
@@ -47,6 +51,7 @@ func newBalancer(options *Options) (*balancer, error) {
 	if len(b.endpoints) > 1 {
 		for _, e := range b.endpoints {
 			b.monitors.Go(func() { monitorEndpoint(ctx, e) })
+			b.monitors.Go(func() { monitorLoad(ctx, e) })
 		}
 	}
 	return b, nil
@@ -60,16 +65,16 @@ func (b *balancer) close() {
 	}
 }
 
-// selectEndpoint returns a random endpoint. It is neither ejected nor previous
+// selectEndpoint returns a random endpoint. It is neither avoided nor previous
 // unless there is no such endpoint.
 func (b *balancer) selectEndpoint(random *rand.Rand, previous *endpoint) *endpoint {
 	selected := b.endpoints[random.IntN(len(b.endpoints))]
-	if selected != previous && !selected.isEjected() {
+	if selected != previous && !selected.isAvoided() {
 		return selected
 	}
 	candidateCount := 0
 	for _, e := range b.endpoints { // reservoir sampling
-		if e != previous && !e.isEjected() {
+		if e != previous && !e.isAvoided() {
 			candidateCount++
 			if random.IntN(candidateCount) == 0 {
 				selected = e
@@ -91,8 +96,22 @@ func (b *balancer) isMostlyAvailable() bool {
 	return 2*ejectedCount <= len(b.endpoints)
 }
 
+func newProbeTransport(e *endpoint) *http.Transport {
+	return &http.Transport{DialContext: e.dial, TLSClientConfig: e.tls, MaxConnsPerHost: 1, TLSHandshakeTimeout: probeTimeout}
+}
+
+func monitorLoad(ctx context.Context, e *endpoint) {
+	transport := newProbeTransport(e)
+	defer transport.CloseIdleConnections()
+	for clock.Sleep(ctx, loadCheckInterval) {
+		if header, isLive := probeEndpoint(ctx, transport, e.url+loadCheckPath); isLive {
+			e.isOverloaded.Store(header.Get(overloadedHeader) != "")
+		}
+	}
+}
+
 func monitorEndpoint(ctx context.Context, e *endpoint) {
-	transport := &http.Transport{DialContext: e.dial, TLSClientConfig: e.tls, MaxConnsPerHost: 1, TLSHandshakeTimeout: probeTimeout}
+	transport := newProbeTransport(e)
 	defer transport.CloseIdleConnections()
 	for {
 		responseCount := e.responseCount.Load()
@@ -102,7 +121,7 @@ func monitorEndpoint(ctx context.Context, e *endpoint) {
 		if e.responseCount.Load() != responseCount && !e.isEjected() {
 			continue
 		}
-		if probeEndpoint(ctx, transport, e) {
+		if _, isReady := probeEndpoint(ctx, transport, e.url+probePath); isReady {
 			e.ejectionTime.Store(nil)
 		} else if e.responseCount.Load() == responseCount && !e.isEjected() {
 			e.ejectionTime.Store(new(time.Now()))
@@ -110,17 +129,17 @@ func monitorEndpoint(ctx context.Context, e *endpoint) {
 	}
 }
 
-func probeEndpoint(ctx context.Context, transport *http.Transport, e *endpoint) (isReady bool) {
+func probeEndpoint(ctx context.Context, transport *http.Transport, url string) (header http.Header, isSuccess bool) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	probe, err := http.NewRequestWithContext(ctx, http.MethodGet, e.url+probePath, nil)
+	probe, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return false
+		return nil, false
 	}
 	response, err := transport.RoundTrip(probe)
 	if err != nil {
-		return false
+		return nil, false
 	}
 	defer response.Body.Close()
-	return drainBody(response) && response.StatusCode < http.StatusInternalServerError
+	return response.Header, drainBody(response) && response.StatusCode < http.StatusInternalServerError
 }

@@ -45,13 +45,17 @@ type request struct {
 	body                    [][]byte
 	// isAbandoned closes the connection without reading the rest of the response.
 	isAbandoned bool
+	// isForm sends the body to STS instead of the bucket.
+	isForm bool
+	// signer, if set, replaces that of the target.
+	signer *sigv4.Signer
 }
 
 // target is the state that all clients share.
 type target struct {
-	options  *Options
-	balancer *balancer
-	signer   *sigv4.Signer
+	options            *Options
+	balancer           *balancer
+	signer, formSigner *sigv4.Signer
 	// A client holds buffers only while it is writing or reading, so a few
 	// buffers, which stay in the CPU cache, serve thousands of clients.
 	requestBuffers, responseBuffers sync.Pool
@@ -73,8 +77,9 @@ func newTarget(options *Options) (*target, error) {
 	if err != nil {
 		return nil, err
 	}
+	signer := sigv4.NewSigner(options.AccessKey, options.SecretKey, options.Region).WithSessionToken(options.SessionToken)
 	return &target{
-		options: options, balancer: b, signer: sigv4.NewSigner(options.AccessKey, options.SecretKey, options.Region),
+		options: options, balancer: b, signer: signer, formSigner: signer.ForSTS(),
 		requestBuffers: sync.Pool{New: func() any {
 			return &requestBuffers{signed: http.Request{URL: &url.URL{}, Header: http.Header{}}}
 		}},
@@ -188,16 +193,19 @@ func (c *client) writeRequest(conn *connection, host string, r *request) error {
 	defer c.requestBuffers.Put(buffers)
 	signed := &buffers.signed
 	signed.Method, signed.Host, signed.URL.RawQuery = r.method, host, r.query
-	if r.key == "" {
+	switch {
+	case r.isForm:
+		signed.URL.Path = "/"
+	case r.key == "":
 		signed.URL.Path = "/" + c.options.Bucket
-	} else {
+	default:
 		signed.URL.Path = "/" + c.options.Bucket + "/" + r.key
 	}
 	clear(signed.Header)
 	if r.headerName != "" {
 		signed.Header[r.headerName] = []string{r.headerValue}
 	}
-	c.signer.Sign(signed, c.hashPayload(r.body))
+	cmp.Or(r.signer, c.signer).Sign(signed, c.hashPayload(r))
 
 	b := appendStrings(buffers.message[:0], r.method, " ", signed.URL.RequestURI(), " HTTP/1.1\r\nHost: ", host, "\r\n")
 	for name, values := range signed.Header {
@@ -221,15 +229,15 @@ func (c *client) writeRequest(conn *connection, host string, r *request) error {
 	return err
 }
 
-func (c *client) hashPayload(body [][]byte) string {
-	if len(body) == 0 {
+func (c *client) hashPayload(r *request) string {
+	if len(r.body) == 0 {
 		return sigv4.EmptyPayloadHash
 	}
-	if !c.options.SignPayload {
+	if !c.options.SignPayload && !r.isForm {
 		return sigv4.UnsignedPayload
 	}
 	hash := sha256.New()
-	for _, slice := range body {
+	for _, slice := range r.body {
 		hash.Write(slice)
 	}
 	return hex.EncodeToString(hash.Sum(nil))

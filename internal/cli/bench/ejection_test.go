@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -65,7 +66,7 @@ func TestPausedEndpointIsEjectedAndReportedSeparately(t *testing.T) {
 		var blockedCount atomic.Int64
 		paused := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if server.isMeasuring.Load() {
-				if r.URL.Path != probePath {
+				if r.URL.Path != probePath && r.URL.Path != loadCheckPath {
 					blockedCount.Add(1)
 				}
 				<-r.Context().Done()
@@ -84,6 +85,32 @@ func TestPausedEndpointIsEjectedAndReportedSeparately(t *testing.T) {
 		assert.Less(t, report.Total.Caught.Count, int64(110), "without ejection, about 150 operations are caught")
 		assert.EqualValues(t, 300, report.Total.All.Completed+report.Total.Caught.Completed)
 		assert.Zero(t, report.Total.All.Retried)
+	})
+}
+
+func TestOverloadedEndpointGetsNoRequestsUntilItRecovers(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		var isOverloaded atomic.Bool
+		options := newTestOptions(t, "get")
+		addMemoryEndpoints(t, &options, http.NotFoundHandler(), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if isOverloaded.Load() {
+				w.Header().Set(overloadedHeader, "true")
+			}
+		}))
+		b, err := newBalancer(&options)
+		require.NoError(t, err)
+		defer b.close()
+		random := rand.New(rand.NewPCG(1, 2))
+		for _, expected := range []bool{false, true, false} {
+			isOverloaded.Store(expected)
+			time.Sleep(2 * loadCheckInterval)
+			selected := map[*endpoint]bool{}
+			for range 100 {
+				selected[b.selectEndpoint(random, nil)] = true
+			}
+			require.Equal(t, expected, !selected[b.endpoints[1]])
+			require.False(t, b.endpoints[1].isEjected(), "its requests must count in the percentiles")
+		}
 	})
 }
 

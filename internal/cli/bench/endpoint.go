@@ -34,6 +34,7 @@ type endpoint struct {
 
 	responseCount atomic.Uint64
 	ejectionTime  atomic.Pointer[time.Time] // nil unless ejected
+	isOverloaded  atomic.Bool
 
 	maxIdleCount int
 	mutex        sync.Mutex
@@ -60,6 +61,8 @@ func newEndpoint(rawURL string, dial dialFunc, tlsConfig *tls.Config, maxIdleCou
 func (e *endpoint) isEjected() bool {
 	return e.ejectionTime.Load() != nil
 }
+
+func (e *endpoint) isAvoided() bool { return e.isEjected() || e.isOverloaded.Load() }
 
 // wasPausedDuring reports whether e was ejected in the first half of an attempt
 // that has just ended, and has failed every health check since.

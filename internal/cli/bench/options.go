@@ -44,14 +44,17 @@ var seededWorkloads = []string{"pipeline", "get", "get-popular", "head", "list"}
 // Options configures Run. KeyCount, Sizes and ClientCount take the workload's
 // default when they are zero.
 type Options struct {
-	Endpoints   []string
-	TLS         *tls.Config
-	AccessKey   string
-	SecretKey   string
-	Region      string
-	Bucket      string
-	Prefix      string
-	SignPayload bool
+	Endpoints    []string
+	TLS          *tls.Config
+	AccessKey    string
+	SecretKey    string
+	SessionToken string
+	Region       string
+	Bucket       string
+	Prefix       string
+	SignPayload  bool
+	// EnablesVersioning makes PhaseLoad enable the bucket's versioning.
+	EnablesVersioning bool
 
 	Workload string
 	Phase    Phase
@@ -60,6 +63,8 @@ type Options struct {
 	Sizes    SizeRange
 	// Seeded, unless its Count is 0, replaces the objects and files that PhaseLoad would write. The cluster must already hold it.
 	Seeded seeded.Set
+	// ZipfExponent, unless it is 0, replaces that of the popularity of the indexes.
+	ZipfExponent float64
 	// ManifestCount, FileCount and FileSize apply to the pipeline workload.
 	ManifestCount int
 	FileCount     int
@@ -222,6 +227,7 @@ func (o *Options) validate(w *workload) error {
 		"process-index=%d must be at least 0 and below process-count=%d", o.ProcessIndex, o.ProcessCount)
 	require(o.ProcessCount <= 1 || o.Phase == PhaseLoad || o.Phase == PhaseRun && !o.StartTime.IsZero(),
 		"process-count=%d needs --phase load, or --phase run with --start-at", o.ProcessCount)
+	require(o.ZipfExponent >= 0 && o.ZipfExponent <= 4 && o.ZipfExponent != 1, "zipf-exponent=%v must be between 0 and 4, and not 1", o.ZipfExponent)
 	if o.Seeded.Count != 0 {
 		problems = append(problems, o.Seeded.Validate())
 		require(slices.Contains(seededWorkloads, w.name), "workload %s cannot use seeded objects: expected one of %s", w.name, strings.Join(seededWorkloads, ", "))

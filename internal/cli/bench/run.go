@@ -118,7 +118,7 @@ func newRunner(options *Options, progress io.Writer) (*runner, error) {
 	if options.Seeded.Count != 0 {
 		r.selectSeededObjects(options.Seeded)
 	}
-	r.objectPopularity = newPopularity(r.objects.count, indexExponent)
+	r.objectPopularity = newPopularity(r.objects.count, cmp.Or(options.ZipfExponent, indexExponent))
 	r.manifests = newManifestSet(options, manifestCount, manifestSizes, writer, pool)
 	r.manifestPopularity = newZipf(manifestCount, manifestExponent)
 	r.mix = newDistribution(len(w.operations), func(index int) float64 { return w.operations[index].weight })

@@ -54,6 +54,9 @@ func TestEveryWorkloadPassesOnCorrectServer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			options := newTestOptions(t, name, newMockServer(noDefect))
+			if name == "assume-role" {
+				options = newRoleOptions(t, "s3:GetObject")
+			}
 			options.KeyCount = 230
 			report := runWithoutWrongAnswers(t, options, io.Discard)
 			assert.Empty(t, report.Errors)

@@ -41,9 +41,15 @@ func (c *client) createBucket() error {
 	})
 	// A key that is restricted to an existing bucket may not create it.
 	if statusErr, ok := errors.AsType[*statusError](err); ok && (statusErr.code == "BucketAlreadyOwnedByYou" || statusErr.code == "AccessDenied") {
-		return nil
+		err = nil
 	}
-	return err
+	if err != nil || !c.options.EnablesVersioning {
+		return err
+	}
+	document := []byte("<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+	return c.sendWithRetries(&request{method: http.MethodPut, query: "versioning=", body: [][]byte{document}}, func(response *http.Response, _ []byte) error {
+		return checkStatus(response, http.StatusOK)
+	})
 }
 
 // putRange uploads the bytes of body in [offset, end) as an object or a part.

@@ -94,6 +94,7 @@ func listWorkloads() []workload {
 		define("copy", small, objectsOnly, func(r *runner, c *client) error { return r.objects.createObject(c, createByCopy) }),
 		define("multipart", large, newKeysOnly, func(r *runner, c *client) error { return r.objects.createObject(c, createByMultipart) }),
 		define("download", large, objectsOnly, getRandomObject),
+		define("assume-role", small, newKeysOnly, func(_ *runner, c *client) error { return assumeRole(c) }),
 	}
 }
 

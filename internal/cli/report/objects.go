@@ -19,6 +19,15 @@ func FormatLocation(location admin.ObjectLocation) string {
 	d.addRow("Set:", strconv.Itoa(location.Set))
 	d.addRow("Lock holder:", location.Holder)
 	d.addRow("Version:", describeVersion(location))
+	if location.VersionID != "" {
+		d.addRow("Version ID:", location.VersionID)
+	}
+	if location.RetentionMode != "" {
+		d.addRow("Retention:", location.RetentionMode+" until "+formatTime(location.RetainUntil))
+	}
+	if location.HasLegalHold {
+		d.addRow("Legal hold:", "ON")
+	}
 	if location.Found && !location.Deleted {
 		d.addRow("Data:", describeData(location))
 	}
@@ -38,6 +47,8 @@ func describeVersion(location admin.ObjectLocation) string {
 	switch {
 	case !location.Found:
 		return "none on any reachable disk"
+	case location.IsDeleteMarker:
+		return version + ", delete marker"
 	case location.Deleted:
 		return version + ", deleted"
 	default:
@@ -51,6 +62,9 @@ func describeData(location admin.ObjectLocation) string {
 		return "the extent list is unreadable: " + location.ExtentsError
 	case location.SizeError != "":
 		return location.SizeError
+	case len(location.Extents) > 0 && location.Extents[0].PackedBytes > 0:
+		pack := location.Extents[0]
+		return fmt.Sprintf("%s in a pack of %s, readable from any %d shards", formatBytes(pack.PackedBytes), formatBytes(pack.Size), pack.DataShards)
 	case len(location.Extents) > 0:
 		size, dataShards := int64(0), 0
 		for _, extent := range location.Extents {

@@ -26,6 +26,7 @@ func FormatStatus(status *health.ClusterStatus) string {
 	d.addProblems(status.Problems)
 	d.addHealingDisks(status)
 	d.addMoves(status.Layout.Moves)
+	d.addEventBacklogs(status.ListEventBacklogs())
 	d.addSets(status)
 	d.addServers(status)
 	return d.String()
@@ -41,6 +42,7 @@ func (d *document) addSummary(status *health.ClusterStatus) {
 	d.addRow("Racks:", describeRacks(status.Racks))
 	d.addRow("Raw capacity:", fmt.Sprintf("%s used, %s free of %s (%s free)", formatBytes(status.UsedBytes),
 		formatBytes(status.FreeBytes), formatBytes(status.CapacityBytes), formatPercent(1-status.ComputeFullness())))
+	d.addSpace(status.Space)
 	d.addRow("Healing:", describeHealing(status))
 	if !status.Layout.Settled {
 		d.addRow("Resizing:", DescribeResizing(status.Layout))

@@ -30,10 +30,12 @@ type Clock struct {
 	earlyFreezeCheck     sync.Once
 	earlyFreezeCheckedAt atomic.Int64 // by stalls; 0 before the check
 
-	confirmationMutex sync.Mutex // guards confirmedAt
+	confirmationMutex sync.Mutex // guards confirmedAt and nextConfirmation
 	// confirmedAt is the latest time, by stalls, that a peer has echoed. That peer would have
 	// revealed any earlier freeze of this process, or its restore from a snapshot.
 	confirmedAt time.Duration
+	// nextConfirmation, if not nil, is closed when confirmedAt advances.
+	nextConfirmation chan struct{}
 }
 
 // New returns the Clock of a new process of the server with index self.

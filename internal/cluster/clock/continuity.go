@@ -91,7 +91,7 @@ func (c *Clock) assumeFreeze(unconfirmedTime time.Duration) {
 	c.confirmationMutex.Lock()
 	defer c.confirmationMutex.Unlock()
 	if c.confirmedAt < unconfirmedTime {
-		c.stalls.AdvanceTo(c.stalls.Now() + assumedFreezeDuration)
+		c.stalls.AssumeFreeze(assumedFreezeDuration)
 		c.confirmedAt = c.stalls.Now()
 	}
 }
@@ -99,7 +99,25 @@ func (c *Clock) assumeFreeze(unconfirmedTime time.Duration) {
 func (c *Clock) advanceConfirmedTime(echo time.Duration) {
 	c.confirmationMutex.Lock()
 	defer c.confirmationMutex.Unlock()
+	if echo > c.confirmedAt && c.nextConfirmation != nil {
+		close(c.nextConfirmation)
+		c.nextConfirmation = nil
+	}
 	c.confirmedAt = max(c.confirmedAt, echo)
+}
+
+// WatchConfirmation returns nil if Stalls includes every freeze before timestamp, which is one of its times.
+// Otherwise the result is closed when that may have changed.
+func (c *Clock) WatchConfirmation(timestamp time.Duration) <-chan struct{} {
+	c.confirmationMutex.Lock()
+	defer c.confirmationMutex.Unlock()
+	if c.confirmedAt >= timestamp {
+		return nil
+	}
+	if c.nextConfirmation == nil {
+		c.nextConfirmation = make(chan struct{})
+	}
+	return c.nextConfirmation
 }
 
 func (c *Clock) getConfirmedTime() time.Duration {

@@ -82,6 +82,11 @@ func (w *Window) Acquire(ctx context.Context, byteCount int64) (Permit, error) {
 	if w.options.MaxWait > 0 {
 		return w.acquire(ctx, byteCount, w.bytes.Acquire)
 	}
+	return w.AcquireAdmitted(ctx, byteCount)
+}
+
+// AcquireAdmitted is Acquire for a step of work that was admitted as a whole. It fails only if ctx ends.
+func (w *Window) AcquireAdmitted(ctx context.Context, byteCount int64) (Permit, error) {
 	return w.acquire(ctx, byteCount, w.bytes.AcquireAdmitted)
 }
 
@@ -108,7 +113,7 @@ func (p *Permit) Release() {
 	if released.window == nil {
 		return
 	}
-	if holdTime := released.window.getHoldTime(); holdTime > 0 {
+	if holdTime := released.window.GetHoldTime(); holdTime > 0 {
 		time.AfterFunc(holdTime, released.returnCredit)
 	} else {
 		released.returnCredit()
@@ -120,11 +125,15 @@ func (p Permit) returnCredit() {
 	p.held.Release()
 }
 
-func (w *Window) getHoldTime() time.Duration {
+// GetHoldTime returns the latest Supply.HoldTime that a quorum of the disks accepts.
+func (w *Window) GetHoldTime() time.Duration {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.holdTime
 }
+
+// HasWaiters reports whether a call of Acquire is waiting.
+func (w *Window) HasWaiters() bool { return w.bytes.GetOccupancy().QueuedCount > 0 }
 
 // ListUsage is fair.Semaphore.ListUsage.
 func (w *Window) ListUsage() []fair.Usage { return w.bytes.ListUsage() }

@@ -16,7 +16,7 @@ type Link interface {
 	CountRetransmittedBytes() uint64
 	// RequestWrite causes a write soon, and with it a call of Connection.TakePing.
 	RequestWrite()
-	// AnnounceLoad sends Detector.GetLoad to the peer at once.
+	// AnnounceLoad sends Connection.TakeLoad to the peer at once.
 	AnnounceLoad()
 	// Close ends the network connection.
 	Close(cause error)
@@ -83,6 +83,7 @@ func (c *Connection) RecordLoad(load Load) {
 
 // advanceTick updates the peer's health, and sends a ping if one is due.
 func (c *Connection) advanceTick(medianRoundTrip time.Duration) {
+	c.peer.updateDelay(medianRoundTrip)
 	health, isPingDue := c.advanceProbe(c.link.HasPendingCalls(), c.link.TakeReceived(), medianRoundTrip)
 	if isPingDue {
 		c.link.RequestWrite()

@@ -104,6 +104,13 @@ func (d *Detector) GetState(peer int) State {
 // IsResponsive is GetState(peer).IsResponsive(), without reading a clock.
 func (d *Detector) IsResponsive(peer int) bool { return d.getPeer(peer).getState().IsResponsive() }
 
+// KeepsKeys reports whether peer is responsive, or is Slow but has not given up its keys. Servers
+// disagree about which peer is Slow, so that alone must not give a key a second holder.
+func (d *Detector) KeepsKeys(peer int) bool {
+	state := d.getPeer(peer)
+	return state.getState().IsResponsive() || state.getState() == Slow && !state.isInSlowStart.Load()
+}
+
 // CountUnresponsive returns how often peer has stopped being responsive.
 func (d *Detector) CountUnresponsive(peer int) uint64 {
 	return d.getPeer(peer).unresponsiveCount.Load()
@@ -163,6 +170,11 @@ func (d *Detector) WatchForStalls(peer int) {
 // RoundTrip returns the smoothed round-trip time to peer, or 0 if it is unknown.
 func (d *Detector) RoundTrip(peer int) time.Duration {
 	return time.Duration(d.getPeer(peer).roundTrip.Load())
+}
+
+// GetExpectedDelay returns how much longer than the typical server of its group peer takes to answer.
+func (d *Detector) GetExpectedDelay(peer int) time.Duration {
+	return time.Duration(d.getPeer(peer).delay.Load())
 }
 
 func (d *Detector) listPeers() []*peerState { return *d.peers.Load() }

@@ -53,3 +53,42 @@ func TestServerWithHardDisksKeepsItsKeysUnlessTheDelayExceedsTheSeeks(t *testing
 		require.Equal(t, expected, detector.isShedding(now), "roundTrip=%v", roundTrip)
 	}
 }
+
+func TestMuchSlowerServerShedsBesideAQuarterOfItsGroup(t *testing.T) {
+	const peerDelay = tailFactor * 6 * time.Millisecond
+	load := loadSummary{
+		typicalRoundTrip: 2 * time.Millisecond, peerCount: 7, sheddingCount: 2, overloadDelays: []time.Duration{peerDelay, peerDelay},
+	}
+	for roundTrip, expected := range map[time.Duration]bool{12 * time.Millisecond: false, 50 * time.Millisecond: true} {
+		var detector overloadDetector
+		var now time.Duration
+		for ; now < 2*time.Second; now += tickInterval {
+			detector.advanceTick(now, roundTrip, load)
+		}
+		require.Equal(t, expected, detector.isShedding(now), "roundTrip=%v", roundTrip)
+	}
+}
+
+// A process that is stopped at intervals measures normal round trips itself.
+func TestServerIsOverloadedIfItsPeersMeasureTheDelay(t *testing.T) {
+	load := loadSummary{typicalRoundTrip: 2 * time.Millisecond, inboundRoundTrip: 12 * time.Millisecond, peerCount: 15}
+	var detector overloadDetector
+	var now time.Duration
+	for ; now < 2*time.Second; now += tickInterval {
+		detector.advanceTick(now, load.typicalRoundTrip, load)
+	}
+	require.Equal(t, tailFactor*10*time.Millisecond, detector.getDelay(now))
+	require.Zero(t, detector.getDelay(now+sheddingDuration))
+}
+
+func TestAnnouncedRoundTripForgetsASinglePause(t *testing.T) {
+	var p probe
+	for _, samples := range [][]int{{40, 2, 3}, {}} {
+		for _, sample := range samples {
+			p.recordPong(time.Duration(sample)*time.Millisecond, 0)
+		}
+		require.Equal(t, 15*time.Millisecond, p.takeMeanRoundTrip())
+	}
+	p.recordPong(time.Millisecond, 0)
+	require.Equal(t, time.Millisecond, p.takeMeanRoundTrip())
+}

@@ -14,6 +14,7 @@ type peerState struct {
 	groupUptime   atomic.Int64 // median of the group, at the latest tick
 	isInSlowStart atomic.Bool
 	roundTrip     atomic.Int64
+	delay         atomic.Int64 // see Detector.GetExpectedDelay
 	isHeldDown    atomic.Bool
 
 	// mutex guards the following fields. The atomic ones may be read without it.
@@ -99,6 +100,17 @@ func (p *peerState) setLoad(load Load, now time.Duration) {
 	defer p.mutex.Unlock()
 	p.load = load
 	p.loadReceivedAt = now
+}
+
+// updateDelay runs at each tick. Round trips near medianRoundTrip count as equal,
+// because ranking them exactly would spread validations to disks without the key in memory.
+func (p *peerState) updateDelay(medianRoundTrip time.Duration) {
+	load, _ := p.getLoad()
+	delay := max(time.Duration(p.roundTrip.Load())-medianRoundTrip*5/4, load.overloadDelay)
+	if p.isInSlowStart.Load() {
+		delay = max(delay, slowStartRequestDelay)
+	}
+	p.delay.Store(int64(delay))
 }
 
 func (p *peerState) getLoad() (load Load, receivedAt time.Duration) {

@@ -42,9 +42,11 @@ const (
 
 // probe derives the health of one connection from pings. It performs no I/O.
 type probe struct {
-	state      pingState
-	lastPongAt time.Duration
-	roundTrip  time.Duration // smoothed
+	state       pingState
+	lastPongAt  time.Duration
+	roundTrip   time.Duration // smoothed
+	sampleSum   time.Duration // of the round trips since takeMeanRoundTrip
+	sampleCount int
 	// hasUnprobedCall is set if calls were sent too soon after a pong to carry a ping.
 	hasUnprobedCall bool
 
@@ -93,8 +95,20 @@ func (p *probe) recordPong(sample, now time.Duration) {
 		p.roundTrip = sample
 	}
 	p.roundTrip += (sample - p.roundTrip) / smoothingDivisor
+	if p.sampleCount == 0 {
+		p.sampleSum = 0
+	}
+	p.sampleSum += sample
+	p.sampleCount++
 	p.state, p.lastPongAt, p.stateAge, p.silenceAge = pingAnswered, now, 0, 0
 	p.missingPongCount = max(0, p.missingPongCount-1)
+}
+
+// takeMeanRoundTrip repeats its result if no pong has arrived. Unlike roundTrip, it forgets a single pause at once.
+func (p *probe) takeMeanRoundTrip() time.Duration {
+	p.sampleSum /= time.Duration(max(p.sampleCount, 1))
+	p.sampleCount = 0
+	return p.sampleSum
 }
 
 // advanceTick accounts for one tickInterval. received states whether any bytes

@@ -16,6 +16,8 @@ const (
 	minOutage         = 2 * time.Second
 	slowStartDelay    = time.Second
 	slowStartDuration = 6 * time.Second
+	// slowStartRequestDelay makes rounds prefer other disks where that costs nothing.
+	slowStartRequestDelay = 3 * time.Millisecond
 	// Servers that start within startSkew of the median take no keys from each other.
 	startSkew = 2 * time.Second
 )

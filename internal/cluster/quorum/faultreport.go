@@ -26,32 +26,54 @@ const (
 // faultReport is what a server sends to all others while it has a disk with a DiskCondition, or a peer that is silent or stutters.
 // One further report follows the last one with fullSets, even if it is empty.
 type faultReport struct {
-	slowSets          []int // those of the sender's slow disks
-	busySets          []int // those of its busy ones
-	fullSets          []int // those of its full ones
-	rebuildingSets    []int // those of its rebuilding ones
+	delays            []reportedDelays // of the sender's disks that have any
+	fullSets          []int            // those of its full disks
+	rebuildingSets    []int            // those of its rebuilding ones
 	silentServers     []int
 	stutteringServers []int
 }
 
-func (r faultReport) append(b []byte) []byte {
-	b = appendIndexes(b, r.slowSets)
-	b = appendIndexes(b, r.busySets)
-	b = appendIndexes(b, r.silentServers)
-	b = appendIndexes(b, r.stutteringServers)
-	b = appendIndexes(b, r.fullSets)
-	return appendIndexes(b, r.rebuildingSets)
+type reportedDelays struct {
+	set    int
+	delays Delays
 }
 
+func (r faultReport) append(b []byte) []byte {
+	b = appendDelayFlags(b, r.delays)
+	// The last list is that of the write-bound disks of format.Protocol5.
+	for _, indexes := range [][]int{r.silentServers, r.stutteringServers, r.fullSets, r.rebuildingSets, nil} {
+		b = appendIndexes(b, indexes)
+	}
+	for _, disk := range r.delays {
+		b = wire.AppendInt(b, disk.set)
+		for _, delay := range disk.delays {
+			b = wire.AppendInt(b, int(min(delay.Milliseconds(), math.MaxUint16)))
+		}
+	}
+	return b
+}
+
+// readFaultReport lists the exact delays of a disk after those that its flags imply.
 func readFaultReport(d *wire.Decoder) faultReport {
-	report := faultReport{slowSets: readIndexes(d), busySets: readIndexes(d), silentServers: readIndexes(d), stutteringServers: readIndexes(d)}
-	report.fullSets = readIndexes(d)
-	report.rebuildingSets = readIndexes(d)
+	report := faultReport{
+		delays: readDelayFlags(d), silentServers: readIndexes(d), stutteringServers: readIndexes(d),
+		fullSets: readIndexes(d), rebuildingSets: readIndexes(d),
+	}
+	if d.Len() > 0 {
+		readIndexes(d)
+	}
+	for d.Len() > 0 {
+		disk := reportedDelays{set: d.Int(math.MaxUint16)}
+		for class := range disk.delays {
+			disk.delays[class] = time.Duration(d.Int(math.MaxUint16)) * time.Millisecond
+		}
+		report.delays = append(report.delays, disk)
+	}
 	return report
 }
 
 func (r faultReport) isEmpty() bool {
-	return len(r.slowSets)+len(r.busySets)+len(r.fullSets)+len(r.rebuildingSets)+len(r.silentServers)+len(r.stutteringServers) == 0
+	return len(r.delays)+len(r.fullSets)+len(r.rebuildingSets)+len(r.silentServers)+len(r.stutteringServers) == 0
 }
 
 func appendIndexes(b []byte, indexes []int) []byte {
@@ -88,10 +110,7 @@ func (p *peerFaults) canRelayTo(server int) bool {
 
 // DiskCondition is what a server reports about one of its disks.
 type DiskCondition struct {
-	// IsSlow means that the device's calls take far longer than those of any healthy disk.
-	IsSlow bool
-	// IsBusy means that the disk has too few spare seeks for the reads that would replace another's.
-	IsBusy bool
+	Delays Delays
 	// IsFull means that the disk will soon refuse new data.
 	IsFull bool
 	// IsRebuilding means that the disk lacks many extent shards, or is a hard disk that spends much of its time in flushes of rebuilt ones.
@@ -150,11 +169,8 @@ func (r *FaultReporter) sendReport(sets []*Set) {
 			continue
 		}
 		condition := r.getDiskCondition(set.Index)
-		if condition.IsSlow {
-			report.slowSets = append(report.slowSets, set.Index)
-		}
-		if condition.IsBusy {
-			report.busySets = append(report.busySets, set.Index)
+		if condition.Delays != (Delays{}) {
+			report.delays = append(report.delays, reportedDelays{set.Index, condition.Delays})
 		}
 		if condition.IsRebuilding {
 			report.rebuildingSets = append(report.rebuildingSets, set.Index)
@@ -255,11 +271,10 @@ func (r *FaultReporter) handleReport(request *transport.Request) {
 			r.transport.Health().WatchForStalls(server) // The fault may be the sender's, so this server judges for itself.
 		}
 	}
-	for _, health := range r.listDisks(request.From, report.slowSets) {
-		health.reportedSlow.impose(faultReportLifetime)
-	}
-	for _, health := range r.listDisks(request.From, report.busySets) {
-		health.reportedBusy.impose(faultReportLifetime)
+	for _, disk := range report.delays {
+		for _, health := range r.listDisks(request.From, []int{disk.set}) {
+			health.RecordDelays(disk.delays)
+		}
 	}
 	for _, health := range r.listDisks(request.From, report.fullSets) {
 		health.RecordFull()
@@ -290,7 +305,7 @@ func (r *FaultReporter) recordCutOffDisks(reporter int, silentServers []int) {
 		}
 		if silent.Count() > set.ParityCount {
 			for position := range set.FindPositions(reporter).Positions() {
-				set.Health[position].reportedCutOff.impose(faultReportLifetime)
+				set.Health[position].reportedCutOff.set(true, faultReportLifetime)
 			}
 		}
 	}

@@ -19,7 +19,7 @@ func (s *scriptedSet) sendReports(condition DiskCondition) {
 // After a partition, the queued reports of a sender arrive together.
 func TestLaterReportWithdrawsFullDisk(t *testing.T) {
 	const deliveryDuration = faultReportLifetime / 10
-	for name, later := range map[string]DiskCondition{"empty report": {}, "other condition": {IsBusy: true}} {
+	for name, later := range map[string]DiskCondition{"empty report": {}, "other condition": {Delays: ComputeDelays(0, time.Second, false)}} {
 		t.Run(name, func(t *testing.T) {
 			runScriptedSet(t, func(t *testing.T, s *scriptedSet) {
 				s.sendReports(DiskCondition{IsFull: true})
@@ -55,8 +55,8 @@ func TestReportDoesNotWithdrawRefusalThatItsSenderHasNotReported(t *testing.T) {
 		for position := range s.Servers {
 			s.Health[position].RecordFull()
 		}
-		s.sendReports(DiskCondition{IsBusy: true})
+		s.sendReports(DiskCondition{Delays: ComputeDelays(0, time.Second, false)})
 		time.Sleep(faultReportLifetime / 10)
-		require.True(t, s.Health[1].reportedFull.isActive())
+		require.True(t, s.Health[1].reportedFull.get())
 	})
 }

@@ -12,18 +12,23 @@ import (
 
 func (s *scriptedSet) reportBusyDisks(diskCount int) {
 	for position := range diskCount {
-		s.Health[position].reportedBusy.impose(time.Hour)
+		s.Health[position].reportedDelays.set(ComputeDelays(0, time.Second, false), time.Hour)
 	}
+}
+
+func (s *scriptedSet) reportSlowDisk(position int) {
+	s.Health[position].reportedDelays.set(ComputeDelays(time.Second, 0, false), time.Hour)
 }
 
 func TestReadsAvoidSlowDisksButNotBusyOnes(t *testing.T) {
 	runScriptedSet(t, func(t *testing.T, s *scriptedSet) {
-		s.Health[0].reportedSlow.impose(time.Hour)
 		s.reportBusyDisks(s.ParityCount + 1)
+		s.reportSlowDisk(0)
 		require.Equal(t, s.AllPositions()&^diskset.MaskOf(0), s.ReadablePositions())
+		require.Equal(t, s.ReadablePositions(), s.FindFastPositions(RangeRead, MaxDelayMargin))
 
 		for position := range s.ParityCount + 1 {
-			s.Health[position].reportedSlow.impose(time.Hour)
+			s.reportSlowDisk(position)
 		}
 		require.Equal(t, s.AllPositions(), s.ReadablePositions(), "parity cannot replace that many")
 	})
@@ -59,7 +64,7 @@ func TestOverloadedSetReplacesOverdueRequestsWithinItsBudget(t *testing.T) {
 		}
 		require.GreaterOrEqual(t, measureRound(), replyDelay)
 
-		time.AfterFunc(time.Second, func() { s.Health[1].reportedSlow.impose(time.Hour) })
+		time.AfterFunc(time.Second, func() { s.reportSlowDisk(1) })
 		require.Less(t, measureRound(), 2*overdueAge, "a faulty disk is replaced without a budget")
 	})
 }

@@ -47,6 +47,7 @@ type Plan struct {
 	Method   rpc.Method
 	Owner    fair.Owner    // is charged for the reads of the disks
 	Excluded diskset.Mask  // disks that are never asked
+	First    diskset.Mask  // disks that are among the initial ones
 	Initial  int           // number of disks asked at once; others replace failed and slow ones
 	Minimum  int           // the round fails as soon as it cannot get this many replies
 	Fatal    errcode.Code  // a refusal that fails the round at once; OK for none
@@ -62,6 +63,8 @@ type Plan struct {
 	// ReadsShards means that each request costs a seek. Unless the hedge budget
 	// pays for other disks, the round then fails if one refuses with errcode.Overloaded.
 	ReadsShards bool
+	// Rotation is the number of successors that the round skips after this server's own disk, and asks last.
+	Rotation int
 
 	// MemoryMethod, if set, replaces Method. A disk refuses it with errcode.IndexNotCached instead of seeking, and gets
 	// Method only after all other readable disks have been asked. Both must be safe to repeat.
@@ -150,7 +153,7 @@ func (r *Round) Run(set *Set, plan Plan, exchange Exchange) Result {
 // finish once, possibly before it returns or on a transport read loop.
 func (r *Round) Start(set *Set, plan Plan, exchange Exchange, finish func(Result)) {
 	r.initialize(set, plan, exchange, finish)
-	r.performStep(r.begin(0))
+	r.performStep(r.begin(plan.First))
 }
 
 func (r *Round) initialize(set *Set, plan Plan, exchange Exchange, finish func(Result)) {
@@ -354,6 +357,8 @@ func (r *Round) advanceLocked(askCount int) step {
 	case hasOutstanding:
 		r.watchForStallLocked()
 		return r.selectTargetsLocked(askCount)
+	case r.asked == r.plan.First:
+		return r.selectTargetsLocked(max(r.plan.HedgeCount-accepted.Count(), 1))
 	}
 	return r.selectTargetsLocked(max(askCount, 1))
 }
@@ -392,9 +397,9 @@ func (r *Round) selectTargetsLocked(count int) step {
 	next := step{uncached: r.uncached, firstRank: r.requestCount}
 	unavailable := r.asked | r.plan.Excluded
 	if r.uncached != 0 {
-		next.targets = r.set.selectPositions(count, unavailable|r.uncached|^r.set.ReadablePositions(), true)
+		next.targets = r.set.selectPositions(count, unavailable|r.uncached|^r.set.ReadablePositions(), r.plan.Rotation)
 	}
-	next.targets |= r.set.selectPositions(count-next.targets.Count(), unavailable|next.targets, !r.plan.ReadsShards)
+	next.targets |= r.set.selectPositions(count-next.targets.Count(), unavailable|next.targets, r.plan.Rotation)
 	r.asked |= next.targets
 	r.requestCount += next.targets.Count()
 	return next
@@ -411,9 +416,7 @@ func (r *Round) finishLocked(err error) step {
 	// Without a hedge, a disk that has not replied was merely the last of more than Minimum.
 	hasHedgedIndexRead := r.plan.HedgeCount > 0 && !r.plan.ReadsShards && r.lastHedgeAge > 0
 	if err == nil && hasHedgedIndexRead {
-		for position := range (r.initial &^ r.replied).Positions() {
-			r.set.Health[position].slowIndex.impose(slowIndexPenalty)
-		}
+		r.set.RecordLateReads(r.initial&^r.replied, IndexRead, min(time.Since(r.startTime), overdueAge))
 	}
 	return step{isFinal: true, result: Result{
 		Accepted: r.tally.Accepted, Asked: r.asked | r.uncached, PurgeEpoch: r.tally.LowestPurgeEpoch(), Err: err,

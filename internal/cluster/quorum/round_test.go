@@ -148,6 +148,20 @@ func TestRoundAsksFewDisksAndReplacesFailedOnes(t *testing.T) {
 	})
 }
 
+func TestRotationSpreadsRoundsOverAllOtherDisks(t *testing.T) {
+	runScriptedSet(t, func(t *testing.T, s *scriptedSet) {
+		const otherCount = scriptedDiskCount - 1
+		requestCounts := make([]int, scriptedDiskCount)
+		for rotation := range 2 * otherCount {
+			result, _ := s.runRound(Plan{Initial: 3, Minimum: 3, Rotation: rotation})
+			for position := range result.Asked.Positions() {
+				requestCounts[position]++
+			}
+		}
+		require.Equal(t, []int{2 * otherCount, 4, 4, 4, 4, 4, 4, 4}, requestCounts)
+	})
+}
+
 func TestRoundErrorCountsCausesAndMatchesNone(t *testing.T) {
 	for fullCount := 1; fullCount <= 3; fullCount++ {
 		runScriptedSet(t, func(t *testing.T, s *scriptedSet) {

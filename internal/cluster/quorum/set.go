@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync/atomic"
-	"time"
 
-	"skerry/internal/cluster/health"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/diskset"
@@ -33,8 +31,6 @@ type Set struct {
 	preference []int
 
 	clockCorrection atomic.Pointer[clockCorrection]
-	fastPositions   atomic.Uint32 // a Mask
-	selectionCount  atomic.Uint32
 }
 
 func newSet(t *transport.Transport, geometry topology.Geometry, members topology.Set) *Set {
@@ -75,60 +71,9 @@ func (s *Set) ResponsivePositions() (responsive diskset.Mask) {
 	return responsive
 }
 
-// findFastPositions returns the disks whose round trip is not clearly above the median, on servers that are
-// not overloaded or returning. Ranking them exactly would spread validations to disks without the key in memory.
-func (s *Set) findFastPositions() (fast diskset.Mask) {
-	const selectionsPerUpdate, margin = 16, 2 * time.Millisecond
-	if s.selectionCount.Add(1)%selectionsPerUpdate != 1 {
-		return diskset.Mask(s.fastPositions.Load())
-	}
-	var roundTrips [diskset.MaxDiskCount]time.Duration
-	for position, server := range s.Servers {
-		roundTrips[position] = s.Transport.Health().RoundTrip(server)
-	}
-	sorted := roundTrips
-	slices.Sort(sorted[:len(s.Servers)])
-	for position, server := range s.Servers {
-		hasFullShare := s.Transport.Health().SlowStartShare(server) == health.FullShare
-		if position == s.Position || hasFullShare && roundTrips[position] <= sorted[len(s.Servers)/2]*5/4+margin {
-			fast |= diskset.MaskOf(position)
-		}
-	}
-	s.fastPositions.Store(uint32(fast))
-	return fast
-}
-
-// selectPositions returns up to count preferred positions outside excluded:
-// fast ones, then healthy ones, then responsive ones, then any.
-func (s *Set) selectPositions(count int, excluded diskset.Mask, avoidsSlowIndexes bool) (selected diskset.Mask) {
-	if count == 0 {
-		return 0
-	}
-	if count >= len(s.Servers) {
-		return s.AllPositions() &^ excluded
-	}
-	responsive := s.ResponsivePositions()
-	readable := responsive & s.ReadablePositions()
-	healthy := readable
-	for position := range readable.Positions() {
-		if avoidsSlowIndexes && s.Health[position].slowIndex.isActive() {
-			healthy &^= diskset.MaskOf(position)
-		}
-	}
-	for _, tier := range [...]diskset.Mask{healthy & s.findFastPositions(), healthy, readable, responsive, s.AllPositions()} {
-		for _, position := range s.preference {
-			selected |= tier &^ excluded & diskset.MaskOf(position)
-			if selected.Count() == count {
-				return selected
-			}
-		}
-	}
-	return selected
-}
-
 // SelectIndexReaders returns up to count of candidates, preferring disks that answer promptly.
 func (s *Set) SelectIndexReaders(count int, candidates diskset.Mask) diskset.Mask {
-	return s.selectPositions(count, s.AllPositions()&^candidates, true)
+	return s.selectPositions(count, s.AllPositions()&^candidates, 0)
 }
 
 // Notify sends a one-way message that starts with AppendPrefix to each of targets.

@@ -72,8 +72,25 @@ func (s *Set) listWallTimes(readClock func(server int) (wall time.Time, isKnown 
 func (s *Set) MajorityTime() (time.Time, error) {
 	times := s.listWallTimes(s.Transport.Clock().WallTime)
 	majority := s.LockQuorum()
-	if len(times) < majority {
-		return time.Time{}, fmt.Errorf("%w: set=%d has clockCount=%d, expected at least %d", ErrNoQuorum, s.Index, len(times), majority)
+	if err := s.checkClockCount(len(times)); err != nil {
+		return time.Time{}, err
 	}
 	return times[len(times)-majority], nil
+}
+
+// LatestTime returns the earliest time that the wall clocks of a majority have not passed.
+// No minority of wrong clocks can move it back, so it is the time at which a retention starts.
+func (s *Set) LatestTime() (time.Time, error) {
+	times := s.listWallTimes(s.Transport.Clock().EstimateWallTime)
+	if err := s.checkClockCount(len(times)); err != nil {
+		return time.Time{}, err
+	}
+	return times[s.LockQuorum()-1], nil
+}
+
+func (s *Set) checkClockCount(clockCount int) error {
+	if clockCount < s.LockQuorum() {
+		return fmt.Errorf("%w: set=%d has clockCount=%d, expected at least %d", ErrNoQuorum, s.Index, clockCount, s.LockQuorum())
+	}
+	return nil
 }

@@ -33,19 +33,27 @@ type Tracker struct {
 }
 
 type trackedLayout struct {
-	layout     *Topology
-	superseded chan struct{}
+	layout      *Topology
+	installedAt time.Time
+	superseded  chan struct{}
+}
+
+func newTrackedLayout(layout *Topology) *trackedLayout {
+	return &trackedLayout{layout: layout, installedAt: time.Now(), superseded: make(chan struct{})}
 }
 
 // NewTracker returns a Tracker that holds layout.
 func NewTracker(layout *Topology) *Tracker {
 	t := &Tracker{}
-	t.current.Store(&trackedLayout{layout: layout, superseded: make(chan struct{})})
+	t.current.Store(newTrackedLayout(layout))
 	return t
 }
 
 // Current returns the layout. It costs one atomic load.
 func (t *Tracker) Current() *Topology { return t.current.Load().layout }
+
+// GetAge returns how long this server has had the current layout.
+func (t *Tracker) GetAge() time.Duration { return time.Since(t.current.Load().installedAt) }
 
 // Watch returns the layout, and a channel that is closed once a later one is installed.
 func (t *Tracker) Watch() (layout *Topology, superseded <-chan struct{}) {
@@ -109,7 +117,7 @@ func (t *Tracker) Install(layout *Topology) (isNewer bool) {
 	for _, prepare := range t.preparers {
 		prepare(layout)
 	}
-	previous := t.current.Swap(&trackedLayout{layout: layout, superseded: make(chan struct{})})
+	previous := t.current.Swap(newTrackedLayout(layout))
 	close(previous.superseded)
 	return true
 }

@@ -16,7 +16,7 @@ const requestsClockSample = 1
 func (s *sender) encodeClockFrameLocked(now time.Duration) []byte {
 	t := s.session.transport
 	payload := t.clusterClock.NewSample(s.session.peer.index, now, s.peerTimestamp).Append(nil)
-	payload = t.health.GetLoad().Append(payload)
+	payload = s.session.health.TakeLoad().Append(payload)
 	h := header{kind: kindClock, length: len(payload), size: len(payload), argument: s.clockArgument}
 	s.clockArgument = 0
 	s.nextClockSampleAt = now + clock.SampleInterval
@@ -40,8 +40,8 @@ func (s *sender) setPeerTimestamp(timestamp time.Duration) (isFirst bool) {
 	return isFirst
 }
 
-// requestClockSample makes peer answer a new sample, if it is connected.
-func (t *Transport) requestClockSample(peer int) {
+// RequestClockSample makes peer answer a new sample, if it is connected.
+func (t *Transport) RequestClockSample(peer int) {
 	if s := t.getPeer(peer).session.Load(); s != nil {
 		s.sender.sendClockSample(requestsClockSample)
 	}

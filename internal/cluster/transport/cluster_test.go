@@ -17,6 +17,7 @@ const (
 	methodDiscard            // replies with an empty payload
 	methodHold               // passes the request to the test
 	methodUnknown
+	methodHoldBundle
 )
 
 type heldRequest struct {
@@ -58,6 +59,7 @@ func (c *testCluster) startServer(index int, modifiers ...func(*Options)) {
 	}
 	server := newEchoServer(c.t, options)
 	server.Handle(methodHold, func(r *Request) { c.held <- heldRequest{r, r.Payload.Keep()} })
+	server.HandleBundles(methodHoldBundle, methodHold, nil)
 	server.Start()
 	c.servers[index] = server
 }

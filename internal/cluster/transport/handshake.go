@@ -97,7 +97,7 @@ func (t *Transport) secureSocket(socket *socket, dialedPeer int) (*securedConn, 
 	if conn.isAnnouncement {
 		return conn, nil
 	}
-	err = t.clusterClock.CheckContinuity(t.ctx, conn.tls, conn.peer, t.requestClockSample)
+	err = t.clusterClock.CheckContinuity(t.ctx, conn.tls, conn.peer, t.RequestClockSample)
 	if errors.Is(err, clock.ErrRestored) {
 		t.cancel(err)
 	}

@@ -35,6 +35,7 @@ type Request struct {
 	deadline time.Duration
 	ctx      context.Context    // guarded by requestTable.mutex
 	cancel   context.CancelFunc // guarded by requestTable.mutex
+	part     bundlePart
 }
 
 // Protocol returns the version of the connection that carries the request and its reply.
@@ -42,14 +43,19 @@ func (r *Request) Protocol() format.Protocol { return r.session.protocol }
 
 // Reply sends a copy of the concatenated parts as the reply.
 func (r *Request) Reply(parts ...[]byte) {
-	if h, ok := r.prepareReply(sumLengths(parts)); ok {
+	if r.part.bundle != nil {
+		r.replyInBundle(parts)
+	} else if h, ok := r.prepareReply(sumLengths(parts)); ok {
 		r.session.sendCopy(h, flushSoon, parts)
 	}
 }
 
 // ReplyOwned sends b as the reply and then passes it to buffer.Put.
 func (r *Request) ReplyOwned(b []byte) {
-	if h, ok := r.prepareReply(len(b)); ok {
+	if r.part.bundle != nil {
+		r.Reply(b)
+		buffer.Put(b)
+	} else if h, ok := r.prepareReply(len(b)); ok {
 		r.session.sendOwned(h, b)
 	} else {
 		buffer.Put(b)
@@ -58,7 +64,11 @@ func (r *Request) ReplyOwned(b []byte) {
 
 // Fail makes the call fail with a *RemoteError that carries the code and text of err.
 func (r *Request) Fail(err error) {
-	if r.markAnswered() {
+	if r.part.bundle != nil {
+		if !r.answered.Swap(true) {
+			r.part.bundle.parent.Fail(err)
+		}
+	} else if r.markAnswered() {
 		payload := r.session.encodeError(err)
 		r.session.sendCopy(header{kind: kindError, class: r.Class, size: len(payload), id: r.id}, flushSoon, [][]byte{payload})
 	}
@@ -68,6 +78,9 @@ func (r *Request) Fail(err error) {
 // caller cancels, the connection closes or the request is answered. For a
 // notification it ends only with the connection. It carries the Owner.
 func (r *Request) Context() context.Context {
+	if r.part.bundle != nil {
+		return r.part.bundle.parent.Context()
+	}
 	if r.id == 0 {
 		return r.session.ctx
 	}

@@ -55,6 +55,9 @@ type Client struct {
 	// Separate budgets keep a copy, whose read feeds a write, from deadlocking.
 	writeMemory *uploadMemory
 	readMemory  *semaphore.Weighted
+	// prefetchingCount downloads share the readCapacity bytes of readMemory.
+	readCapacity     int64
+	prefetchingCount atomic.Int64
 	// uncopiedWrites bounds the downloads that pass a whole reply buffer to their client.
 	uncopiedWrites *semaphore.Weighted
 
@@ -87,6 +90,7 @@ func New(options Options) *Client {
 		uncopiedWrites: semaphore.NewWeighted(maxUncopiedWrites),
 		writeMemory:    newUploadMemory(memoryBytes / 2),
 		readMemory:     semaphore.NewWeighted(memoryBytes / 2),
+		readCapacity:   memoryBytes / 2,
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	return c

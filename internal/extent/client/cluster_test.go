@@ -47,7 +47,9 @@ func startClients(cluster *testextent.Cluster, memoryBytes int64) *testCluster {
 
 func (c *testCluster) markDisksRotating() {
 	for position := range c.Nodes {
-		c.gateway.fetcher.RecordRotation(0, position, true)
+		for _, client := range c.clients {
+			client.fetcher.RecordRotation(0, position, true)
+		}
 	}
 }
 

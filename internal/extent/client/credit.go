@@ -16,8 +16,8 @@ import (
 	"skerry/internal/storage/disk"
 )
 
-// baseCreditBytes lets one upload run at its full rate without a grant.
-var baseCreditBytes = int64(maxStripesInFlight * extent.ComputeStoredSize(extent.DefaultUnitSize))
+// baseCreditBytes lets one upload read, encode and send at once without a grant.
+var baseCreditBytes = int64(3 * extent.ComputeStoredSize(extent.DefaultUnitSize))
 
 // fallbackCreditBytes lets 16 senders together stay within the queue of a disk.
 const fallbackCreditBytes = 15 << 20
@@ -41,6 +41,17 @@ func (c *Client) getWindow(set, position int) *credit.Window {
 		}
 	})
 	return disks.windows[position]
+}
+
+// isBacklogged reports whether writes wait for the credits of more disks of the set than an extent can do without.
+func (w *stripeWriter) isBacklogged() bool {
+	backloggedCount := 0
+	for position := range w.client.geometry.DiskCount {
+		if w.client.getWindow(w.set, position).HasWaiters() {
+			backloggedCount++
+		}
+	}
+	return backloggedCount > spareShardCount
 }
 
 // unitRun is consecutive units of a shard that share one permit. They leave the gateway together, and so cost the disk one seek.

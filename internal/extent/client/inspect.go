@@ -59,8 +59,15 @@ func (c *Client) statEveryShard(ctx context.Context, set int, id disk.ExtentID) 
 	ctx, cancel := context.WithTimeout(ctx, inspectionStatTimeout)
 	defer cancel()
 	members := c.sets.Get(set)
+	awaited := members.WritablePositions()
+	// Requests avoid a slow or stuttering server, also for a while after it has recovered, but it does answer.
+	for position := range (members.AllPositions() &^ members.ResponsivePositions()).Positions() {
+		if !c.transport.Health().IsSilent(members.Servers[position]) {
+			awaited |= diskset.MaskOf(position)
+		}
+	}
 	plan := c.planBatch(set, message.ActionStat, []disk.ExtentID{id}, func(replies *quorum.Replies) bool {
-		return c.hasWriteQuorum(replies) && members.WritablePositions()&^replies.Accepted == 0
+		return c.hasWriteQuorum(replies) && awaited&^replies.Accepted == 0
 	})
 	plan.AcceptsMissedPurge = true // A purge removes no shard, so a reply that precedes one stays true.
 	replies, _ := members.Gather(ctx, plan)

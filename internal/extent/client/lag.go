@@ -85,7 +85,7 @@ func (w *stripeWriter) lingerForSpares(commit *stripeWrite, pending diskset.Mask
 		for position := range pending.Positions() {
 			if stream := &w.streams[position]; stream.ctx.Err() == nil {
 				w.client.avoidStraggler(w.set, position)
-				time.AfterFunc(lingerTimeout, stream.cancel)
+				time.AfterFunc(lingerTimeout, func() { stream.cancel(nil) })
 			}
 		}
 	})

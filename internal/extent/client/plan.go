@@ -95,6 +95,5 @@ func CanShrink(geometry topology.Geometry, e extent.Extent, objectSize int64) bo
 	maxDataShards := geometry.WriteQuorum()
 	isLargeObject := objectSize > int64(computeMaxDataShards(geometry, geometry.DiskCount)-1)*objectShardSize
 	fillsAllShards := chooseDataShards(geometry, int(e.Size), true) >= maxDataShards
-	hasExtraParity := e.GetMembers(geometry.DiskCount).Count()*maxDataShards > geometry.DiskCount*e.DataShards
-	return isLargeObject && fillsAllShards && hasExtraParity
+	return isLargeObject && fillsAllShards && e.HasExtraParity(geometry)
 }

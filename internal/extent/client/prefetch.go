@@ -1,16 +1,20 @@
 package client
 
 import (
+	"math"
 	"slices"
 
 	"skerry/internal/extent"
 	"skerry/internal/extent/fetch"
-	"skerry/internal/extent/message"
 	"skerry/internal/storage/container"
 )
 
-// maxPrefetchSize is a group of 8 MiB parts. Each hard disk reads its 2 MiB of them with one seek.
-const maxPrefetchSize = container.GroupLength * maxEagerSize
+const (
+	// maxPrefetchSize is a group of 8 MiB parts. Each hard disk reads its 6 MB of them with one seek.
+	maxPrefetchSize = container.GroupLength * maxEagerSize
+	// maxShardPrefetchSize shortens the prefetches of a narrow code. It keeps a degraded read within message.MaxReadSize.
+	maxShardPrefetchSize = 6 << 20
+)
 
 // prefetch is a run of consecutive object bytes that one gatherer obtains.
 type prefetch struct {
@@ -64,7 +68,8 @@ func (c *rangeCursor) takeSpan(p *prefetch, targetSize, maxSize int) {
 // ChooseProbeLength returns how much of a range to read for a client that may want only its start: as much
 // as one small read supplies, and at least one block. The parameters are those of Client.Read.
 func ChooseProbeLength(extents []extent.Extent, offset, length int64) int64 {
-	if length <= maxSmallSize {
+	// The rest after a probe must not be a small read, which a busy disk can refuse when the response has begun.
+	if length <= 2*maxSmallSize {
 		return length
 	}
 	cursor, probe := rangeCursor{extents: extents, offset: offset, remaining: length}, &prefetch{}
@@ -74,12 +79,13 @@ func ChooseProbeLength(extents []extent.Extent, offset, length int64) int64 {
 	return int64(probe.size)
 }
 
-// takeGroup moves whole stripes into p, up to the end of a group of adjacent parts.
-func (c *rangeCursor) takeGroup(p *prefetch, initialSet int) {
+// takeGroup moves whole stripes into p, up to the end of a group of adjacent parts, or until p has targetSize bytes.
+func (c *rangeCursor) takeGroup(p *prefetch, initialSet, targetSize int) {
 	set := c.seekExtent().ResolveSet(initialSet)
+	targetSize = min(targetSize, c.seekExtent().DataShards*maxShardPrefetchSize)
 	for {
-		c.takeSpan(p, message.MaxReadSize, message.MaxReadSize)
-		if c.remaining == 0 || p.size >= maxPrefetchSize {
+		c.takeSpan(p, math.MaxInt, math.MaxInt)
+		if c.remaining == 0 || p.size >= targetSize {
 			return
 		}
 		next := c.seekExtent()

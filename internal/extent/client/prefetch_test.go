@@ -1,13 +1,17 @@
 package client
 
 import (
+	"bytes"
+	"context"
 	"io"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/base/worker"
 	"skerry/internal/extent"
 	"skerry/internal/storage/container"
 	"skerry/internal/testutil/testbytes"
@@ -22,14 +26,26 @@ func (c *testCluster) writeParts(data []byte) (extents []extent.Extent) {
 	return extents
 }
 
-func TestRangeOfAdjacentPartsReadsEachHardDiskOnce(t *testing.T) {
+func TestWholeObjectOfFourPartsReadsEachHardDiskOnce(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
-		data := testbytes.Generate(0, container.GroupLength*testextent.PartSize)
-		extents := c.writeParts(data)
+		extents := c.writeParts(testbytes.Generate(0, 4*testextent.PartSize))
 		time.Sleep(time.Second)
 		c.markDisksRotating()
 		readCount := c.CountReads()
 		require.NoError(c, c.gateway.Read(c.Context(), 0, extents, 0, extent.SumSizes(extents), io.Discard))
+		require.Equal(c, testextent.DataShards-spareShardCount, c.CountReads()-readCount)
+	})
+}
+
+func TestRangeOfAdjacentPartsReadsEachHardDiskOnce(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		const groupSize = container.GroupLength * testextent.PartSize
+		data := testbytes.Generate(0, groupSize+1) // A range up to the end would start with little read-ahead.
+		extents := c.writeParts(data)
+		time.Sleep(time.Second)
+		c.markDisksRotating()
+		readCount := c.CountReads()
+		require.NoError(c, c.gateway.Read(c.Context(), 0, extents, 0, groupSize, io.Discard))
 		require.Equal(c, testextent.DataShards-spareShardCount, c.CountReads()-readCount)
 
 		c.markDisksRotating()
@@ -67,5 +83,44 @@ func TestOnlyAnOpenEndedRangeStartsWithLittleReadAhead(t *testing.T) {
 		}
 		require.GreaterOrEqual(c, countBytesBeforeFirstWrite(0), length)
 		require.Less(c, countBytesBeforeFirstWrite(1), 2*testextent.UnitSize)
+	})
+}
+
+func TestPrefetchesShareTheMemoryEqually(t *testing.T) {
+	r := &rangeReader{client: &Client{readCapacity: 1 << 30}}
+	for downloadCount, expectedSize := range map[int64]int{0: 64 << 20, 8: 64 << 20, 9: 32 << 20, 32: 16 << 20, 1000: 8 << 20} {
+		r.client.prefetchingCount.Store(downloadCount)
+		require.Equal(t, expectedSize, r.choosePrefetchSize(), "downloadCount=%d", downloadCount)
+	}
+}
+
+func TestConcurrentRangesOfOneObjectShareTheSeeksOfHardDisks(t *testing.T) {
+	testextent.RunOnHardDisks(t, func(cluster *testextent.Cluster) {
+		const readerCount = container.GroupLength
+		c, data := startClients(cluster, 0), testbytes.Generate(0, readerCount*testextent.PartSize)
+		extents := c.writeParts(data)
+		time.Sleep(time.Second)
+		c.markDisksRotating()
+		readCount := c.CountReads()
+		// The disks stay hung until all requests have arrived, and the client of the oldest waiting one has left.
+		c.setDisksHung(true)
+		time.AfterFunc(20*time.Millisecond, func() { c.setDisksHung(false) })
+		worker.RunConcurrently(extents, readerCount, func(index int, _ extent.Extent) {
+			time.Sleep(time.Duration(index) * time.Millisecond)
+			ctx, expectedErr := c.Context(), error(nil)
+			if index == 2 {
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithTimeout(ctx, 10*time.Millisecond)
+				defer cancel()
+				expectedErr = context.DeadlineExceeded
+			}
+			var actual bytes.Buffer
+			err := c.clients[index].Read(ctx, 0, extents, int64(index*testextent.PartSize), testextent.PartSize, &actual)
+			if assert.ErrorIs(c, err, expectedErr) && err == nil {
+				assert.True(c, bytes.Equal(data[index*testextent.PartSize:][:testextent.PartSize], actual.Bytes()), "index=%d", index)
+			}
+		})
+		// Each disk serves the first two at once, and the others in two slices.
+		require.LessOrEqual(c, c.CountReads()-readCount, 4*extents[0].DataShards)
 	})
 }

@@ -24,8 +24,6 @@ const (
 	minReadAhead = 128 << 10
 	maxReadAhead = 18 << 20
 	maxEagerSize = 8 << 20
-	// maxRotatingReadAhead lets hard disks read one prefetch while the previous one is delivered.
-	maxRotatingReadAhead = maxPrefetchSize * 5 / 4
 
 	// maxBufferingTime limits read-ahead to what the client consumes in this time. A client that
 	// takes longer to accept one write loses all its buffers.
@@ -125,7 +123,7 @@ func (r *rangeReader) readSmallRange(ctx context.Context) error {
 	for r.unrequested.remaining > 0 {
 		p := r.newPrefetch()
 		defer p.ReleaseBuffers()
-		r.unrequested.takeGroup(p, r.set)
+		r.unrequested.takeGroup(p, r.set, maxPrefetchSize)
 		p.err = p.Run(ctx)
 		pieces, err := p.listPieces()
 		if err != nil {
@@ -242,12 +240,24 @@ func (r *rangeReader) deliverPiece(onIdle func()) (wasIdle bool, err error) {
 func (r *rangeReader) adaptReadAhead(delivered *prefetch, duration time.Duration) {
 	limit := maxReadAhead
 	if r.client.fetcher.HasRotatingDisks(delivered.set) {
-		limit = maxRotatingReadAhead
+		limit = r.choosePrefetchSize() * 5 / 4 // The disks read one prefetch while the previous one is delivered.
 	}
 	grown := min(r.readAhead+delivered.size, limit)
 	consumable := int(time.Duration(delivered.size) * maxBufferingTime / max(duration, time.Millisecond))
 	r.isClientSlow = consumable < grown
 	r.readAhead = max(minReadAhead, min(grown, consumable))
+}
+
+// choosePrefetchSize returns the target size of a prefetch from hard disks. Two of them fit in an equal share of the memory.
+func (r *rangeReader) choosePrefetchSize() int {
+	size, shareBytes := maxPrefetchSize, r.client.readCapacity/max(1, r.client.prefetchingCount.Load())
+	if r.isClientSlow {
+		size /= 2
+	}
+	for size > maxEagerSize && 2*int64(size) > shareBytes {
+		size /= 2
+	}
+	return size
 }
 
 // requestPrefetches fills the read-ahead, and leaves at least one prefetch queued.
@@ -265,7 +275,9 @@ func (r *rangeReader) requestPrefetches(ctx context.Context) error {
 			r.hasSeveralPrefetches = true
 		}
 		next.fetched = make(chan struct{})
-		r.queue = append(r.queue, next)
+		if r.queue = append(r.queue, next); len(r.queue) == 1 {
+			r.client.prefetchingCount.Add(1)
+		}
 		r.queuedBytes += next.size
 		fetch := func() {
 			defer close(next.fetched)
@@ -287,7 +299,7 @@ func (r *rangeReader) reservePrefetch() *prefetch {
 	isRotating := r.client.fetcher.HasRotatingDisks(next.set)
 	switch {
 	case isRotating && r.readAhead >= sustainedReadAhead:
-		rest.takeGroup(next, r.set)
+		rest.takeGroup(next, r.set, r.choosePrefetchSize())
 	case isRotating && len(r.queue) > 0:
 		return nil // a larger prefetch will need fewer seeks
 	case r.isClientSlow && r.readAhead < extent.DefaultUnitSize:
@@ -312,7 +324,9 @@ func (r *rangeReader) reservePrefetch() *prefetch {
 func (r *rangeReader) dequeuePrefetch() *prefetch {
 	first := r.queue[0]
 	r.queue[0] = nil
-	r.queue = r.queue[1:]
+	if r.queue = r.queue[1:]; len(r.queue) == 0 {
+		r.client.prefetchingCount.Add(-1)
+	}
 	r.queuedBytes -= first.size
 	r.client.readMemory.Release(first.reservedBytes)
 	return first

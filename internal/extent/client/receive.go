@@ -17,6 +17,10 @@ const (
 	slowStripeDuration = 3 * time.Second
 	// maxStripeDuration keeps the writes of a shard well within message.UploadIdleTimeout of each other.
 	maxStripeDuration = message.UploadIdleTimeout / 5
+	// After maxFullRunWait, an upload asks for only shortRunLength stripes. The uploads of a long backlog
+	// then take turns often enough that their clients do not time out.
+	maxFullRunWait = 8 * time.Second
+	shortRunLength = 2
 	// receivedStripeBytes bounds the short stripes that are on their way to the disks.
 	receivedStripeBytes = 128 << 20
 	// initialPrefixSize is the buffer of an upload that has sent nothing of its next stripe.
@@ -45,23 +49,26 @@ func newUploadMemory(capacity int64) *uploadMemory {
 	}
 }
 
-// tryAcquireSlow takes size bytes of fullStripes, within the quarter that slow uploads may ask for.
-func (m *uploadMemory) tryAcquireSlow(size int64) bool {
-	return m.slowBytes.Load()+size <= m.capacity/4 && m.fullStripes.TryAcquire(size)
+// hasRoomForSlow reports whether size further bytes stay within the quarter of fullStripes that slow uploads may ask for.
+func (m *uploadMemory) hasRoomForSlow(size int64) bool {
+	return m.slowBytes.Load()+size <= m.capacity/4
 }
 
-// acquireFast waits for size bytes of fullStripes. It returns false if ctx ends, or if uploads that
-// began fast and then slowed down hold most of the memory, or leave less than size bytes.
-func (m *uploadMemory) acquireFast(ctx context.Context, size int64) bool {
-	for ctx.Err() == nil && m.slowBytes.Load() <= min(m.capacity/2, m.capacity-size) {
+// acquireRun waits for runSize bytes of fullStripes, or for less but at least stripeSize, and returns their count. That is 0
+// if ctx ends, or if uploads that began fast and then slowed down hold most of the memory, or leave less than stripeSize bytes.
+func (m *uploadMemory) acquireRun(ctx context.Context, stripeSize, runSize int64) int64 {
+	for startTime := time.Now(); ctx.Err() == nil && m.slowBytes.Load() <= min(m.capacity/2, m.capacity-stripeSize); {
+		if time.Since(startTime) > maxFullRunWait {
+			runSize = min(runSize, shortRunLength*stripeSize)
+		}
 		attemptContext, cancel := context.WithTimeout(ctx, slowStripeDuration)
-		err := m.fullStripes.Acquire(attemptContext, size)
+		err := m.fullStripes.Acquire(attemptContext, runSize)
 		cancel()
 		if err == nil {
-			return true
+			return runSize
 		}
 	}
-	return false
+	return 0
 }
 
 // trackFilling counts size bytes as slow, at once or after slowStripeDuration, until stop is called.
@@ -177,20 +184,43 @@ func receivePrefix(source *bodySource, size int) ([]byte, error) {
 
 func (w *stripeWriter) acquireFullStripe(ctx context.Context, size int64, isSlow bool) (isAcquired bool, err error) {
 	memory := w.client.writeMemory
-	if isSlow {
-		return memory.tryAcquireSlow(size), nil
-	}
-	if memory.fullStripes.TryAcquire(size) {
+	if !isSlow && w.reservation.takeBytes(size) {
 		return true, nil
 	}
-	// A lagging disk holds this writer's own stripes until it is detected.
-	if err := w.waitForStripes(ctx, 0); err != nil {
-		return false, err
+	w.reservation.release()
+	acquiredSize := size
+	if !isSlow {
+		acquiredSize = w.chooseRunSize(size)
+	} else if !memory.hasRoomForSlow(size) {
+		return false, nil
 	}
-	if memory.acquireFast(ctx, size) {
-		return true, nil
+	// A slow upload waits like the others. A busy gateway takes fast clients for slow, and short stripes would multiply their seeks.
+	if !memory.fullStripes.TryAcquire(acquiredSize) {
+		// A lagging disk holds this writer's own stripes until it is detected.
+		if err := w.waitForStripes(ctx, 0); err != nil {
+			return false, err
+		}
+		if acquiredSize = memory.acquireRun(ctx, size, acquiredSize); acquiredSize == 0 {
+			return false, ctx.Err()
+		}
+		if isSlow && !memory.hasRoomForSlow(size) {
+			memory.fullStripes.Release(acquiredSize)
+			return false, nil
+		}
 	}
-	return false, ctx.Err()
+	w.reservation = newStripeReservation(memory.fullStripes, acquiredSize-size, w.isBacklogged)
+	return true, nil
+}
+
+// chooseRunSize returns how much memory to acquire for a next stripe of encodedSize bytes. While the disks limit the uploads, that
+// includes the stripes which can follow it to the disks in one run. A first stripe cannot know that yet: in a burst, none has been sent.
+func (w *stripeWriter) chooseRunSize(encodedSize int64) int64 {
+	stripeCount := int64(extent.DivideRoundingUp(w.maxSize-int(w.extent.Size), w.maxDataShards*w.extent.GetUnitSize()))
+	if stripeCount == 1 || w.extent.Size > 0 && !w.isBacklogged() {
+		return encodedSize
+	}
+	// With a third of the memory at most, some runs are received while others are written.
+	return encodedSize * max(1, min(stripeCount, maxStripesInFlight, w.client.writeMemory.capacity/3/encodedSize))
 }
 
 // copyShortStripe makes a stripe of bytes that have all been received.
@@ -198,6 +228,7 @@ func (w *stripeWriter) copyShortStripe(ctx context.Context, source *bodySource, 
 	w.extent = w.planExtent(len(received), source.atEnd)
 	budget := w.client.writeMemory.receivedStripes
 	encodedSize := w.extent.ComputeEncodedSize(len(received), w.client.geometry.DiskCount)
+	w.reservation.release()
 	if !budget.TryAcquire(int64(encodedSize)) {
 		// Writers that wait for the budget while they hold stripes of it would deadlock.
 		err := w.waitForStripes(ctx, 0)

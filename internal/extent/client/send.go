@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 // shardStream is the sequence of writes to one disk.
 type shardStream struct {
 	ctx     context.Context
-	cancel  context.CancelFunc
+	cancel  context.CancelCauseFunc
 	window  *credit.Window
 	session diskSession    // at the first write
 	pending sync.WaitGroup // writes that the commit must follow
@@ -38,8 +39,17 @@ type unitWrite struct {
 }
 
 // sendUnit writes one shard's part of stripe to its disk.
-func (w *stripeWriter) sendUnit(stripe *stripeWrite, id disk.ExtentID, position, shardIndex int, unit []byte) error {
+func (w *stripeWriter) sendUnit(stripe *stripeWrite, id disk.ExtentID, position, shardIndex int, unit []byte) (err error) {
 	stream := &w.streams[position]
+	defer func() {
+		if stripe.commit {
+			stream.cancel(err)
+		}
+		// A failed last unit cancels its predecessors, which may report first.
+		if errors.Is(err, context.Canceled) && stream.ctx.Err() != nil {
+			err = context.Cause(stream.ctx)
+		}
+	}()
 	write := unitWrite{
 		WriteHeader: message.WriteHeader{
 			NewShard:      disk.NewShard{ID: id, Parent: w.parent, PartNumber: w.partNumber},
@@ -56,7 +66,6 @@ func (w *stripeWriter) sendUnit(stripe *stripeWrite, id disk.ExtentID, position,
 		defer stream.pending.Done()
 		return w.sendWithCredit(write)
 	}
-	defer stream.cancel()
 	if write.Commit {
 		return w.sendWithCredit(write)
 	}

@@ -19,11 +19,14 @@ import (
 	"skerry/internal/storage/disk"
 )
 
-// maxStripesInFlight lets reading, encoding and sending overlap.
-const maxStripesInFlight = 3
+// maxStripesInFlight is the length of a run, whose units a hard disk writes with one seek, in four times the time of that seek.
+// The queue of a disk has room for one run of each of 48 gateways.
+const maxStripesInFlight = 5
 
 // errRestartExtent reports that an extent has lost a required disk while all its bytes are in memory.
 var errRestartExtent = errors.New("extent must be written again")
+
+var errDisksOmitted = errors.New("the other disks were unresponsive or excluded")
 
 // stripeWriter encodes one extent and streams it to the disks of its set.
 type stripeWriter struct {
@@ -36,7 +39,8 @@ type stripeWriter struct {
 	active        diskset.Mask // disks that have neither failed nor lagged
 	streams       [erasure.MaxShards]shardStream
 	inFlight      []*stripeWrite // oldest first
-	openedAt      time.Time      // of the streams
+	reservation   *stripeReservation
+	openedAt      time.Time // of the streams
 	lastStripeAt  time.Time
 	droppedAt     time.Time    // of the latest disk that left active
 	omitted       diskset.Mask // disks that seemed unresponsive when the extent began
@@ -171,7 +175,7 @@ func (w *stripeWriter) openStreams(owner fair.Owner) {
 	w.active &= w.extent.GetMembers(w.client.geometry.DiskCount)
 	for position := range w.active.Positions() {
 		stream := &w.streams[position]
-		stream.ctx, stream.cancel = context.WithCancel(fair.WithOwner(w.client.lifetime, owner))
+		stream.ctx, stream.cancel = context.WithCancelCause(fair.WithOwner(w.client.lifetime, owner))
 		stream.window = w.client.getWindow(w.set, position)
 		stream.session = w.client.getDiskSession(w.set, position)
 	}
@@ -201,7 +205,7 @@ func (w *stripeWriter) isDurable(holders diskset.Mask) bool {
 func (w *stripeWriter) cancelStreams() {
 	for position := range w.active.Positions() {
 		if cancel := w.streams[position].cancel; cancel != nil {
-			cancel()
+			cancel(nil)
 		}
 	}
 }
@@ -209,6 +213,7 @@ func (w *stripeWriter) cancelStreams() {
 // writeStripes ends the extent early if mustCommit.
 func (w *stripeWriter) writeStripes(ctx context.Context, source *bodySource) error {
 	w.maxSize = source.limitSize(extent.MaxSize)
+	defer func() { w.reservation.release() }()
 	for committing := false; !committing; {
 		if err := w.waitForStripes(ctx, maxStripesInFlight-1); err != nil {
 			return err
@@ -236,6 +241,7 @@ func (w *stripeWriter) writeStripes(ctx context.Context, source *bodySource) err
 		committing = data.isLast
 		w.startStripe(data)
 	}
+	w.reservation.release()
 	return w.waitForStripes(ctx, 0)
 }
 
@@ -347,11 +353,11 @@ func (w *stripeWriter) deactivate(position int, cause error) {
 	w.active &^= diskset.MaskOf(position)
 	w.droppedAt = time.Now()
 	w.diskErrors = append(w.diskErrors, message.DescribeDiskError(position, cause))
-	w.streams[position].cancel()
+	w.streams[position].cancel(nil)
 	w.client.notifyDisks(w.set, diskset.MaskOf(position), message.ActionAbort, []disk.ExtentID{w.extent.ID})
 }
 
 func (w *stripeWriter) describeUnavailability() error {
 	return fmt.Errorf("write %v: set=%d, diskCount=%d, writeQuorum=%d: %w: %w",
-		w.extent, w.set, w.active.Count(), w.getQuorumSize(), extent.ErrUnavailable, errors.Join(w.diskErrors...))
+		w.extent, w.set, w.active.Count(), w.getQuorumSize(), extent.ErrUnavailable, cmp.Or(errors.Join(w.diskErrors...), errDisksOmitted))
 }

@@ -79,11 +79,11 @@ type Gatherer struct {
 	// buffers holds the memory of the spans' data.
 	buffers [][]byte
 	// sourceOrder lists the positions by preference. It is the same for all spans, so that their reads share calls.
-	sourceOrder [diskset.MaxDiskCount]int
-	readable    diskset.Mask
-	unsent      [diskset.MaxDiskCount]*diskCall
-	calls       []*diskCall
-	results     chan callResult
+	sourceOrder    [diskset.MaxDiskCount]int
+	readable, fast diskset.Mask
+	unsent         [diskset.MaxDiskCount]*diskCall
+	calls          []*diskCall
+	results        chan callResult
 	// waited advances with timer ticks, so that a pause of this process is not blamed on the disks.
 	waited, nextRetry time.Duration
 	isRetryPending    bool
@@ -94,7 +94,7 @@ func (g *Gatherer) Run(ctx context.Context) error {
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel() // removes the reads that nobody awaits from the disks' queues
 	g.orderSources()
-	g.readable = g.set.ReadablePositions()
+	g.updateDisks()
 	g.results = make(chan callResult, len(g.Spans[0].Ranges))
 	for _, next := range g.Spans {
 		next.Data = make([][]byte, len(next.Ranges))
@@ -114,7 +114,7 @@ func (g *Gatherer) Run(ctx context.Context) error {
 		case <-timer.C:
 			g.waited += min(hedgeDelay, message.PollInterval)
 			if len(g.results) == 0 {
-				g.readable = g.set.ReadablePositions()
+				g.updateDisks()
 				g.markLateCalls(hedgeDelay)
 				g.retryTransientFailures()
 			}
@@ -159,17 +159,21 @@ func (g *Gatherer) ReportSources() (report message.SourceReport) {
 	return report
 }
 
-// findPreferredDisks returns the readable disks. For a small read, it omits those that receive a rebuild while
-// enough others remain: their flushes take longer than decoding, and they lack half of their shards on average.
+// updateDisks reads the expected delays. A small read also avoids the disks for which it would be hedged anyway.
+func (g *Gatherer) updateDisks() {
+	g.readable = g.set.ReadablePositions()
+	g.fast = g.readable
+	if g.policy.class == transport.Small {
+		g.fast &= g.set.FindFastPositions(quorum.RangeRead, g.policy.getMinHedgeDelay(g.fetcher.HasRotatingDisks(g.set.Index)))
+	}
+}
+
+// findPreferredDisks returns the fast disks, if enough of them have shards of e.
 func (g *Gatherer) findPreferredDisks(e extent.Extent) diskset.Mask {
-	if g.policy.class != transport.Small {
+	if (g.fast & e.GetMembers(g.set.DiskCount)).Count() <= e.DataShards {
 		return g.readable
 	}
-	preferred := g.readable &^ g.set.RebuildingPositions()
-	if (preferred & e.GetMembers(g.set.DiskCount)).Count() <= e.DataShards {
-		return g.readable
-	}
-	return preferred
+	return g.fast
 }
 
 func (g *Gatherer) addDirectReads(target *Span) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
 	"skerry/internal/extent/fetch"
@@ -41,7 +42,7 @@ func TestSmallReadAvoidsARebuildingDiskUnlessItIsNeeded(t *testing.T) {
 		e := c.StoreExtent(data, testextent.DataShards, 0)
 		gateway := c.FindNode(e, 7)
 		rebuilding := c.FindNode(e, 0)
-		gateway.Set.Health[rebuilding.Set.Position].RecordRebuilding()
+		gateway.Set.Health[rebuilding.Set.Position].RecordDelays(quorum.ComputeDelays(0, 0, true))
 		countReadsOfFetch := func() uint64 {
 			previousCount := rebuilding.Store.Stats().Reads
 			gatherer := gateway.Fetcher.NewGatherer(0, transport.Small, 0)

@@ -23,9 +23,12 @@ const initialHedgeDelay = 20 * time.Millisecond
 
 // computeHedgeDelay returns the age at which a shard read is hedged, if the set's budget allows.
 func (p *readPolicy) computeHedgeDelay(isRotating bool) time.Duration {
-	estimate := cmp.Or(p.latency.ComputeHedgeDelay(0), initialHedgeDelay)
+	return max(cmp.Or(p.latency.ComputeHedgeDelay(0), initialHedgeDelay), p.getMinHedgeDelay(isRotating))
+}
+
+func (p *readPolicy) getMinHedgeDelay(isRotating bool) time.Duration {
 	if isRotating {
-		return max(estimate, p.minHedgeDelay, p.minRotatingHedgeDelay)
+		return max(p.minHedgeDelay, p.minRotatingHedgeDelay)
 	}
-	return max(estimate, p.minHedgeDelay)
+	return p.minHedgeDelay
 }

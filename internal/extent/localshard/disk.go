@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/cluster/quorum"
@@ -75,20 +76,44 @@ func (d Disk) WalkShard(ctx context.Context, e extent.Extent, admit Admit, step 
 // ReadRanges sets the error of each read, and returns the verified bytes of those that
 // succeeded. The result comes from buffer.Get, and has 8 spare bytes for each read.
 func (d Disk) ReadRanges(ctx context.Context, reads []message.RangeRead, priority disk.Priority) []byte {
+	return d.ReadRangeLists(ctx, [][]message.RangeRead{reads}, priority)[0]
+}
+
+// ReadRangeLists returns the result of ReadRanges for each of lists. Ranges that are adjacent on the disk share a seek.
+func (d Disk) ReadRangeLists(ctx context.Context, lists [][]message.RangeRead, priority disk.Priority) [][]byte {
+	outputs := make([][]byte, len(lists))
+	var storedReads []disk.ExtentRead
+	for index, reads := range lists {
+		storedReads, outputs[index] = appendStoredReads(storedReads, reads)
+	}
+	d.Store.ReadExtents(ctx, storedReads, priority)
+	for index, reads := range lists {
+		outputs[index] = d.appendVerifiedRanges(outputs[index], reads, storedReads[:len(reads)])
+		storedReads = storedReads[len(reads):]
+	}
+	return outputs
+}
+
+// appendStoredReads adds the blocks of each of reads. output is the empty start of their common buffer.
+func appendStoredReads(storedReads []disk.ExtentRead, reads []message.RangeRead) (_ []disk.ExtentRead, output []byte) {
 	totalSize := 0
 	for _, read := range reads {
 		_, storedSize := read.Extent.LocateStoredBlocks(read.ShardRange)
 		totalSize += storedSize
 	}
 	unassigned := buffer.Get(totalSize)
-	output := unassigned[:0]
-	storedReads := make([]disk.ExtentRead, len(reads))
-	for index, read := range reads {
+	output = unassigned[:0]
+	storedReads = slices.Grow(storedReads, len(reads))
+	for _, read := range reads {
 		storedOffset, storedSize := read.Extent.LocateStoredBlocks(read.ShardRange)
-		storedReads[index] = disk.ExtentRead{ID: read.Extent.ID, Offset: int64(storedOffset), Buffer: unassigned[:storedSize]}
+		storedReads = append(storedReads, disk.ExtentRead{ID: read.Extent.ID, Offset: int64(storedOffset), Buffer: unassigned[:storedSize]})
 		unassigned = unassigned[storedSize:]
 	}
-	d.Store.ReadExtents(ctx, storedReads, priority)
+	return storedReads, output
+}
+
+// appendVerifiedRanges sets the error of each of reads from its element of storedReads.
+func (d Disk) appendVerifiedRanges(output []byte, reads []message.RangeRead, storedReads []disk.ExtentRead) []byte {
 	for index, stored := range storedReads {
 		read := &reads[index]
 		switch {

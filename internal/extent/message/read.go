@@ -6,16 +6,14 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/extent"
 	"skerry/internal/format/errcode"
-	"skerry/internal/storage/container"
 	"skerry/internal/storage/disk"
 )
 
 // An rpc.ReadShard request lists ranges of shards. Its reply has the verified bytes of the ranges that
 // succeeded, then an errcode.Code for each range, and then whether the disk is rotating.
 
-// MaxReadSize bounds the bytes of one request. In a degraded read, one disk can be a source for every
-// range of a group of 8 MiB parts.
-const MaxReadSize = 2 * container.GroupLength * 8 << 20
+// MaxReadSize bounds the bytes of one request. In a degraded read, one disk can be a source for several ranges of each stripe.
+const MaxReadSize = 64 << 20
 
 // RangeRead is the read of one range of one shard, and its result.
 type RangeRead struct {

@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"skerry/internal/base/inflight"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/extent"
@@ -17,22 +15,19 @@ import (
 )
 
 const (
-	// maxDecodingBytes bounds the shards that are being decoded for one disk. It holds ten batches, so that every
-	// source has a read waiting. More would only lengthen their queues.
-	maxDecodingBytes = 96 << 20
 	// minDecodingWindow admits one batch.
 	minDecodingWindow = 256 << 10
-	// loadRetention makes a source's load reflect about the last ten batches, which are those in flight.
-	loadRetention = 0.9
+	// loadRetention makes a source's load reflect about the last twenty batches, which are those in flight.
+	loadRetention = 0.95
 )
 
 // balancer spreads the batches of one local disk over the decoders and the sources of its set. A rebuild
 // advances at the rate of its busiest source, and each decoder sees too few batches to know which that is.
 // It is safe for concurrent use.
 type balancer struct {
-	set           *quorum.Set
-	decodingBytes *semaphore.Weighted
-	// window keeps the batches that a slow link has yet to deliver from exceeding the timeout of callDecoder.
+	set *quorum.Set
+	// window keeps the batches that a slow link has yet to deliver from exceeding the timeout of callDecoder. Up to that
+	// latency it grows, so that the sources still have reads waiting while batches spend seconds on slow machines.
 	window *inflight.Window
 	// hasSlowRequest is set once a request has taken half of that timeout.
 	hasSlowRequest atomic.Bool
@@ -40,9 +35,8 @@ type balancer struct {
 	mutex       sync.Mutex
 	lastDecoder int
 	// These are indexed by position.
-	decodingCounts [diskset.MaxDiskCount]int
-	latencies      [diskset.MaxDiskCount]time.Duration // of the latest read
-	loads          [diskset.MaxDiskCount]float64       // expected latencies of the recent reads
+	latencies [diskset.MaxDiskCount]time.Duration // of the latest read
+	loads     [diskset.MaxDiskCount]float64       // expected latencies of the recent reads
 }
 
 func (r *Reconstructor) getBalancer(set *quorum.Set) *balancer {
@@ -50,7 +44,7 @@ func (r *Reconstructor) getBalancer(set *quorum.Set) *balancer {
 	if current.Load() == nil {
 		// The sets of a server share their peers, so each starts with another decoder.
 		current.CompareAndSwap(nil, &balancer{
-			set: set, decodingBytes: semaphore.NewWeighted(maxDecodingBytes), lastDecoder: set.Index,
+			set: set, lastDecoder: set.Index,
 			window: inflight.NewWindow(minDecodingWindow, message.QuorumTimeout/4),
 		})
 	}
@@ -107,28 +101,17 @@ func (b *balancer) recordReport(report message.SourceReport) {
 	}
 }
 
-// acquireDecoder returns the next in turn of the sources that are decoding the fewest batches, so that a
-// slow server gets fewer. The caller must pass it to releaseDecoder.
-func (b *balancer) acquireDecoder() (decoder int, found bool) {
+// selectDecoder returns the next of the sources in turn. Preferring those with the fewest batches was slower,
+// also beside a slow decoder; see journal/expected-delay.md.
+func (b *balancer) selectDecoder() (decoder int, found bool) {
 	candidates := b.findSources() & findResponsivePeers(b.set)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for step := range b.set.DiskCount {
-		position := (b.lastDecoder + 1 + step) % b.set.DiskCount
-		if candidates.Has(position) && (!found || b.decodingCounts[position] < b.decodingCounts[decoder]) {
-			decoder = position
-			found = true
+		if position := (b.lastDecoder + 1 + step) % b.set.DiskCount; candidates.Has(position) {
+			b.lastDecoder = position
+			return position, true
 		}
 	}
-	if found {
-		b.lastDecoder = decoder
-		b.decodingCounts[decoder]++
-	}
-	return decoder, found
-}
-
-func (b *balancer) releaseDecoder(decoder int) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.decodingCounts[decoder]--
+	return 0, false
 }

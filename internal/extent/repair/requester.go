@@ -51,10 +51,6 @@ func (r *Reconstructor) obtainRanges(ctx context.Context, set *quorum.Set, range
 	}
 	b := r.getBalancer(set)
 	size, sourceCount := measureRanges(ranges)
-	if err := b.decodingBytes.Acquire(ctx, size); err != nil {
-		return newDecodeResult(ranges, err)
-	}
-	defer b.decodingBytes.Release(size)
 	finishRequest, err := b.window.Acquire(ctx, func(int) int { return int(size) })
 	if err != nil {
 		return newDecodeResult(ranges, err)
@@ -72,11 +68,10 @@ func (r *Reconstructor) obtainRanges(ctx context.Context, set *quorum.Set, range
 }
 
 func (r *Reconstructor) tryRemoteDecoder(ctx context.Context, b *balancer, batch message.RepairBatch) (result decodeResult, isComplete bool) {
-	decoder, found := b.acquireDecoder()
+	decoder, found := b.selectDecoder()
 	if !found {
 		return result, false
 	}
-	defer b.releaseDecoder(decoder)
 	reply, err := r.callDecoder(ctx, b.set.Index, decoder, batch)
 	if err != nil {
 		return result, false

@@ -22,30 +22,32 @@ const (
 	// uploads cannot displace reads or healing. Each is charged its payload, and requestOverheadBytes for its goroutine and reply.
 	defaultMaxQueuedBytes = 256 << 20
 	requestOverheadBytes  = 32 << 10
-	// maxBulkReads bounds one disk's read buffers, and keeps downloads from
-	// filling the disk's queue ahead of small requests.
-	maxBulkReads = 8
 )
 
 // diskState is the protocol state of one open store. The requests of a hung disk may never
 // release their slots, so the next store of its set starts with a new diskState.
 type diskState struct {
-	store                              *disk.Store
-	uploadBytes, otherBytes, bulkReads *semaphore.Weighted
+	store                   *disk.Store
+	uploadBytes, otherBytes *semaphore.Weighted
+	bulkReads, healReads    *semaphore.Weighted
 
 	mutex   sync.Mutex
 	uploads map[disk.ExtentID]*shardUpload
+	// waitingReads has the requests that wait for bulkReads, oldest first.
+	waitingReads map[objectReader][]*bulkRead
 	// abortedIDs keeps a write that arrives after its abort from starting a new upload.
 	abortedIDs recentIDs
 }
 
 func (s *Server) newDiskState(store *disk.Store) *diskState {
 	return &diskState{
-		store:       store,
-		uploadBytes: semaphore.NewWeighted(s.maxQueuedBytes),
-		otherBytes:  semaphore.NewWeighted(s.maxQueuedBytes),
-		bulkReads:   semaphore.NewWeighted(maxBulkReads),
-		uploads:     make(map[disk.ExtentID]*shardUpload),
+		store:        store,
+		uploadBytes:  semaphore.NewWeighted(s.maxQueuedBytes),
+		otherBytes:   semaphore.NewWeighted(s.maxQueuedBytes),
+		bulkReads:    semaphore.NewWeighted(maxBulkReads),
+		healReads:    semaphore.NewWeighted(maxRotatingHealReads),
+		uploads:      make(map[disk.ExtentID]*shardUpload),
+		waitingReads: make(map[objectReader][]*bulkRead),
 	}
 }
 

@@ -7,6 +7,9 @@ import (
 	"skerry/internal/storage/disk"
 )
 
+// maxRotatingHealReads keeps a hard disk busy while one reply is verified. Further requests wait without their buffers.
+const maxRotatingHealReads = 3
+
 func (s *Server) serveRead(request diskRequest) ([]byte, error) {
 	reads, err := message.DecodeReadRequest(request.body, request.Set.Position, request.Set.DiskCount)
 	if err != nil {
@@ -15,7 +18,7 @@ func (s *Server) serveRead(request diskRequest) ([]byte, error) {
 	var reply []byte
 	switch ctx := request.Context(); request.Class {
 	case transport.Heal:
-		reply = request.ReadRanges(ctx, reads, disk.Heal) // Healing needs to know what the disk has.
+		reply = request.readHealRanges(reads) // Healing needs to know what the disk has.
 	case transport.Bulk:
 		reply = s.cache.ReadRanges(ctx, reads, disk.Bulk, request.readBulkRanges)
 	default:
@@ -30,14 +33,21 @@ func (s *Server) serveRead(request diskRequest) ([]byte, error) {
 	return wire.AppendBool(reply, request.Store.IsRotating()), nil
 }
 
-func (r diskRequest) readBulkRanges(reads []message.RangeRead) []byte {
-	ctx := r.Context()
-	if err := r.state.bulkReads.Acquire(ctx, 1); err != nil {
-		for index := range reads {
-			reads[index].Err = err
+// readHealRanges is localshard.Disk.ReadRanges within the limit of maxRotatingHealReads.
+func (r diskRequest) readHealRanges(ranges []message.RangeRead) []byte {
+	if r.Store.IsRotating() {
+		if err := r.state.healReads.Acquire(r.Context(), 1); err != nil {
+			return failRanges(ranges, err)
 		}
-		return nil
+		defer r.state.healReads.Release(1)
 	}
-	defer r.state.bulkReads.Release(1)
-	return r.ReadRanges(ctx, reads, disk.Bulk)
+	return r.ReadRanges(r.Context(), ranges, disk.Heal)
+}
+
+// failRanges sets the error of each of ranges, and returns their empty output.
+func failRanges(ranges []message.RangeRead, err error) []byte {
+	for index := range ranges {
+		ranges[index].Err = err
+	}
+	return nil
 }

@@ -43,6 +43,8 @@ const (
 	SlotMoved      Code = 46
 	LayoutOutdated Code = 47
 	DropPending    Code = 48
+	// VersioningOutdated refuses a write that was made for an earlier versioning state of its bucket.
+	VersioningOutdated Code = 49
 
 	// Answers of a key's lock holder.
 	RecordNotFound      Code = 70
@@ -55,6 +57,7 @@ const (
 	PredecessorReplaced Code = 77
 	// RevisionOverwritten replaces PreconditionFailed for record.ErrOverwritten.
 	RevisionOverwritten Code = 78
+	VersionProtected    Code = 79
 )
 
 var descriptions = map[Code]string{
@@ -78,6 +81,7 @@ var descriptions = map[Code]string{
 	SlotMoved:           "set does not serve the key's slot",
 	LayoutOutdated:      "server has not received the newest layout",
 	DropPending:         "disk has not yet dropped the slots that left its set",
+	VersioningOutdated:  "versioning state of the bucket has changed",
 	RecordNotFound:      "record not found",
 	PreconditionFailed:  "precondition failed",
 	Overloaded:          "too many requests are queued",
@@ -87,6 +91,7 @@ var descriptions = map[Code]string{
 	TicketExpired:       "write was not applied because its ticket is no longer valid",
 	PredecessorReplaced: "write was not applied because its key was written since",
 	RevisionOverwritten: "write was not applied because its revision was overwritten",
+	VersionProtected:    "version is protected by object lock",
 }
 
 func (c Code) Error() string {

@@ -10,14 +10,24 @@ const (
 	KindObject Kind = 'o'
 	KindUpload Kind = 'U'
 	KindPart   Kind = 'P'
+	// The rows of an object need format.Version5.
+	KindVersion       Kind = 'V'
+	KindDataReference Kind = 'D'
+	// KindPack needs format.Version5.
+	KindPack Kind = 'X'
 
 	KindBucket    Kind = 'B'
 	KindScope     Kind = 'S'
 	KindCORS      Kind = 'C'
 	KindLifecycle Kind = 'L'
 	KindQuota     Kind = 'Q'
-	// KindDeletedBucket needs format.Version5.
+	// KindAccess and KindDeletedBucket need format.Version5.
+	KindAccess        Kind = 'A'
 	KindDeletedBucket Kind = 'Z'
+
+	// The records of package outbox need format.Version5.
+	KindOutboxHead    Kind = 'E'
+	KindOutboxSegment Kind = 'F'
 
 	KindLayout     Kind = 'T'
 	KindKeyTable   Kind = 'K'
@@ -31,9 +41,13 @@ type Fields int
 const (
 	NoFields Fields = iota + 1
 	BucketField
-	ObjectFields // bucket and key
-	UploadFields // bucket, key and upload ID
-	PartFields   // bucket, key, upload ID and part number
+	ObjectFields        // bucket and key
+	UploadFields        // bucket, key and upload ID
+	PartFields          // bucket, key, upload ID and part number
+	VersionFields       // bucket, key and version ID
+	DataReferenceFields // bucket, key, data ID and version ID
+	LaneFields          // no bucket, the number of a lane as the key, and any suffix
+	PackFields          // set and data ID
 )
 
 // ReserveUse selects the writes that may use the reserve of a full disk: each step by which a full cluster
@@ -58,8 +72,10 @@ type Properties struct {
 	// the same set is open. This is how a bucket's deletion excludes writes without a bucket lookup per write.
 	IsScoped bool
 	Reserve  ReserveUse
-	// HoldsData means that the record can own extents, and counts toward the usage of its bucket.
+	// HoldsData means that the record can own extents, and counts toward the usage of its bucket if it has one.
 	HoldsData bool
+	// IsRow means that the record has no lock, and is stored marked by a commit of its object's record.
+	IsRow bool
 	// IsDiscardedWithBucket means that DeleteBucket discards the record, and so must not be older than it.
 	IsDiscardedWithBucket bool
 }
@@ -70,13 +86,22 @@ var kindTable = [256]Properties{
 	KindUpload: {Description: "upload", Fields: UploadFields, HasSlot: true, Reserve: ReserveForReplacements, IsDiscardedWithBucket: true},
 	KindPart:   {Description: "part", Fields: PartFields, HasSlot: true, HoldsData: true, IsDiscardedWithBucket: true},
 
+	KindVersion:       {Description: "version", Fields: VersionFields, HasSlot: true, HoldsData: true, IsRow: true},
+	KindDataReference: {Description: "data reference of version", Fields: DataReferenceFields, HasSlot: true, IsRow: true},
+
+	KindPack: {Description: "pack", Fields: PackFields, Reserve: ReserveForAllWrites, HoldsData: true},
+
 	KindBucket:    {Description: "bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForReplacements},
 	KindScope:     {Description: "scope of bucket", Fields: BucketField, Reserve: ReserveForAllWrites},
 	KindCORS:      {Description: "CORS rules of bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForAllWrites, IsDiscardedWithBucket: true},
 	KindLifecycle: {Description: "lifecycle rules of bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForAllWrites, IsDiscardedWithBucket: true},
 	KindQuota:     {Description: "quota of bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForAllWrites},
 
+	KindAccess:        {Description: "policy of bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForAllWrites, IsDiscardedWithBucket: true},
 	KindDeletedBucket: {Description: "last deletion of bucket", Fields: BucketField, HasSlot: true, Reserve: ReserveForAllWrites},
+
+	KindOutboxHead:    {Description: "outbox", Fields: LaneFields, HasSlot: true, Reserve: ReserveForAllWrites},
+	KindOutboxSegment: {Description: "backlog of outbox", Fields: LaneFields, HasSlot: true},
 
 	KindLayout:     {Description: "cluster layout", Fields: NoFields, Reserve: ReserveForAllWrites},
 	KindKeyTable:   {Description: "access key table", Fields: NoFields, Reserve: ReserveForAllWrites},

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"skerry/internal/format/revisioned"
 )
 
 func listAllKinds() []Kind { return ListKinds(func(Properties) bool { return true }) }
@@ -28,15 +30,20 @@ func TestEveryDeclaredKindHasARow(t *testing.T) {
 
 func TestNamesFollowTheRowOfTheirKind(t *testing.T) {
 	ref := UploadRef{Bucket: "bucket", Key: "a\x00b", UploadID: strings.Repeat("0", UploadIDLength)}
+	objectName, versionID := FormatObject(ref.Bucket, ref.Key), revisioned.Revision{Token: 1 << 60, Sequence: 0xffff}
 	for _, kind := range listAllKinds() {
 		properties := kind.GetProperties()
 		name := kind.FormatPrefix() + map[Fields]string{
 			BucketField: ref.Bucket, ObjectFields: FormatObject(ref.Bucket, ref.Key)[1:],
 			UploadFields: ref.FormatName(KindUpload)[1:], PartFields: ref.FormatPartName(7)[1:],
+			VersionFields: FormatVersion(objectName, versionID)[1:], DataReferenceFields: FormatDataReference(objectName, "\x00\x00345678", versionID)[1:],
+			LaneFields: FormatLanePrefix(KindOutboxSegment, 3)[1:] + "suffix",
+			PackFields: PackRef{Set: 3}.FormatName()[1:],
 		}[properties.Fields]
 		parsed, isValid := Parse(name)
 		require.True(t, isValid, "name=%q", name)
 		assert.Contains(t, parsed.String(), properties.Description)
+		assert.Equal(t, properties.IsRow, parsed.VersionID == versionID && FindHead(name) == objectName, "name=%q", name)
 
 		bucket, key, hasSlot := FindSlotKey(name)
 		require.Equal(t, properties.HasSlot, hasSlot, "name=%q", name)

@@ -4,7 +4,10 @@ package recordname
 import (
 	"encoding/binary"
 	"fmt"
+	"strconv"
 	"strings"
+
+	"skerry/internal/format/revisioned"
 )
 
 const (
@@ -28,6 +31,8 @@ type Name struct {
 	Kind Kind
 	UploadRef
 	PartNumber int
+	VersionID  revisioned.Revision
+	Pack       PackRef
 }
 
 // Parse parses a record name or the owner bytes of an extent. It reports
@@ -45,12 +50,21 @@ func Parse(recordName string) (Name, bool) {
 		return Name{Kind: kind}, len(recordName) == 1
 	case BucketField:
 		return name, !hasKey
+	case PackFields:
+		pack, isValid := parsePack(recordName)
+		return Name{Kind: kind, Pack: pack}, isValid
 	case ObjectFields:
 		name.Key = rest
+		return name, hasKey
+	case LaneFields:
+		name.Key, _, hasKey = strings.Cut(rest, KeyTerminator)
 		return name, hasKey
 	default:
 		escapedKey, suffix, _ := strings.Cut(rest, KeyTerminator)
 		name.Key = strings.ReplaceAll(escapedKey, EscapedNUL, "\x00")
+		if kind.GetProperties().IsRow {
+			return name, name.parseRowSuffix(suffix)
+		}
 		if fields == PartFields && len(suffix) >= partNumberBytes {
 			numberOffset := len(suffix) - partNumberBytes
 			suffix, name.PartNumber = suffix[:numberOffset], int(binary.BigEndian.Uint16([]byte(suffix[numberOffset:])))
@@ -70,21 +84,29 @@ func (n Name) String() string {
 		return fmt.Sprintf("%s %q", properties.Description, n.Bucket)
 	case ObjectFields:
 		return fmt.Sprintf("%s %q", properties.Description, path)
+	case LaneFields:
+		return fmt.Sprintf("%s lane %q", properties.Description, n.Key)
 	case UploadFields:
 		return fmt.Sprintf("%s %q of %q", properties.Description, n.UploadID, path)
 	case PartFields:
 		return fmt.Sprintf("%s %d of upload %q of %q", properties.Description, n.PartNumber, n.UploadID, path)
+	case VersionFields, DataReferenceFields:
+		return fmt.Sprintf("%s %s of %q", properties.Description, FormatVersionID(n.VersionID), path)
+	case PackFields:
+		return fmt.Sprintf("%s %x of set %d", properties.Description, n.Pack.DataID, n.Pack.Set)
 	default:
 		return fmt.Sprintf("record of unlisted kind %q", byte(n.Kind))
 	}
 }
 
-// ListPrefixes returns, in order, the name prefixes of the part, upload and
+// ListPrefixes returns, in order, the name prefixes of the part, upload, version and
 // object records of bucket whose keys start with keyPrefix.
 func ListPrefixes(bucket, keyPrefix string) []string {
 	return []string{
+		FormatEscapedPrefix(KindDataReference, bucket, keyPrefix),
 		FormatEscapedPrefix(KindPart, bucket, keyPrefix),
 		FormatEscapedPrefix(KindUpload, bucket, keyPrefix),
+		FormatEscapedPrefix(KindVersion, bucket, keyPrefix),
 		FormatObject(bucket, keyPrefix),
 	}
 }
@@ -95,9 +117,14 @@ func FormatBucketRecord(kind Kind, bucket string) string { return kind.FormatPre
 // FormatObject returns the name of an object's record.
 func FormatObject(bucket, key string) string { return string(KindObject) + bucket + "\x00" + key }
 
-// FormatEscapedPrefix returns the name prefix of the upload or part records whose keys start with key.
+// FormatEscapedPrefix returns the name prefix of the upload, part or row records whose keys start with key.
 func FormatEscapedPrefix(kind Kind, bucket, key string) string {
 	return kind.FormatPrefix() + bucket + "\x00" + strings.ReplaceAll(key, "\x00", EscapedNUL)
+}
+
+// FormatLanePrefix returns the name of the head of an outbox lane, or the name prefix of its segments.
+func FormatLanePrefix(kind Kind, laneIndex int) string {
+	return FormatEscapedPrefix(kind, "", strconv.Itoa(laneIndex)) + KeyTerminator
 }
 
 // FormatPartPrefix returns the name prefix of the part records of all uploads of key.

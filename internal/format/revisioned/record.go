@@ -33,6 +33,10 @@ const (
 	Essential
 	// HasBody denotes a revision whose stored bytes are all its data shards, not one shard.
 	HasBody
+	// Versioned denotes a header with the fields of an object version. It needs format.Version5.
+	Versioned
+	// DeleteMarker denotes a live record whose key has versions, but no current object.
+	DeleteMarker
 )
 
 // Record is one revision of a key.

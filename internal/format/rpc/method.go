@@ -37,6 +37,13 @@ const (
 	ExportRecord   Method = 26
 	ScanBatch      Method = 27
 	CompareRanges  Method = 28
+	ImportRow      Method = 35
+)
+
+// Several WriteRecord requests to one disk, and several Forward requests to one holder.
+const (
+	WriteRecordBundle Method = 29
+	ForwardBundle     Method = 44
 )
 
 // ScanRecords, ScanBatch, GrantLock for a read lock, and ValidateRecord, which a disk refuses instead of seeking.
@@ -59,6 +66,11 @@ const (
 const (
 	ReportFaults      Method = 50
 	GrantRecordCredit Method = 51
+)
+
+// A holder's copy of a body for the cache of its substitute, in package kv/holder.
+const (
+	OfferBody Method = 55
 )
 
 // Extent shards, in package extent.
@@ -93,6 +105,7 @@ const (
 	ReadUsage        Method = 111
 	RefreshQuotas    Method = 112
 	GetOverview      Method = 113
+	AdvanceErasure   Method = 114
 
 	ReplaceDirectory   Method = 119
 	CountAvailableSets Method = 120
@@ -136,6 +149,11 @@ const (
 const (
 	InvalidateConfiguration Method = 165
 	PollConfigurations      Method = 166
+)
+
+// Events, in package object/outbox.
+const (
+	SubmitEvents Method = 180
 )
 
 // FirstTestMethod and the numbers above it are reserved for test programs.

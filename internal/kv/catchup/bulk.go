@@ -4,32 +4,26 @@ import (
 	"context"
 	"errors"
 
-	"skerry/internal/format/diskset"
 	"skerry/internal/kv/message"
 )
 
-// bulkBatchBytes is what one source reads for one batch of a bulk copy: two seeks' worth of transfer or more.
-const bulkBatchBytes = 4 << 20
+// bulkBatchBytes is what one source reads for one batch of a bulk copy: a whole page.
+const bulkBatchBytes = maxLogPageBytes
 
-// copyMarkedRevisions stores the only candidate of each of keys, which logPeer held as marked at found.purgeEpoch.
+// copyMarkedRevisions stores the only candidate of each of keys, which a peer held as marked at found.purgeEpoch.
 // It asks no peer for its revisions, and reads just enough shards. It omits a revision whose shards it
 // cannot get, so the disk must still compare its keys before it votes.
 //
 // Nothing tells it which peers lack a revision, so it reports none as missed. The caller must announce that gap.
-func (c *Copier) copyMarkedRevisions(ctx context.Context, keys []*message.ScannedKey, found *sources, logPeer int) error {
+func (c *Copier) copyMarkedRevisions(ctx context.Context, keys []*message.ScannedKey, found *sources) error {
 	keys, err := c.omitForeignKeys(keys)
 	if err != nil {
 		return err
 	}
-	// logPeer already reads its whole log.
-	shardDisks := found.voting & c.peers
-	if shardDisks.Count() > 2*c.set.InlineDataShards() {
-		shardDisks &^= diskset.MaskOf(logPeer)
-	}
 	jobs := make([]*repairJob, len(keys))
 	for index, key := range keys {
 		revision := key.Candidates[0]
-		revision.Disks, revision.ShardDisks = c.peers, shardDisks
+		revision.Disks, revision.ShardDisks = c.peers, found.voting&c.peers
 		jobs[index] = &repairJob{ScannedKey: key, missing: message.Candidates{revision}}
 	}
 	return c.fetchInBatches(ctx, jobs, bulkBatchBytes, func(batch []*repairJob) error {

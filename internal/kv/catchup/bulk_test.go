@@ -22,7 +22,7 @@ var markedRecord = revisioned.Record{Revision: revisioned.Revision{Token: 8, Seq
 func runFollower(t *testing.T, test func(*testing.T, *catchup.Follower, voter.Options)) {
 	testvoter.Run(t, func(t *testing.T, options voter.Options) {
 		v := testvoter.OpenJoined(t, options)
-		source := catchup.NewSource(v, options.Writes.(*catchup.MissedWrites), options.Layout)
+		source := catchup.NewSource(v, options.Writes.(*catchup.MissedWrites), options.Layout, options.Workers)
 		copier := catchup.NewCopier(v, options.Queue, options.Codec, pace.New(), catchup.Limits{})
 		test(t, catchup.NewFollower(copier, source, nil, options.Workers, slog.New(slog.DiscardHandler)), options)
 	})

@@ -53,6 +53,7 @@ func readComparison(d *wire.Decoder) comparison {
 func (f *Follower) startComparison() {
 	if !f.comparison.isActive {
 		f.comparison = comparison{isActive: true, gaps: f.gaps, isInLogOrder: f.isBlank || f.listLocatedGaps() != 0, logPeer: f.set.Position}
+		f.logCopy.listedCount = 0
 		f.comparedBeforePass = f.counters.comparedCount.Load()
 	}
 }
@@ -86,7 +87,7 @@ func (c *Copier) comparePage(ctx context.Context, startAt string, pass *keyOrder
 	keyLimit, isPaced := comparePageSize, pass != nil
 	if c.mayLackDigests() {
 		if isPaced {
-			keyLimit = c.AdmitScan(ctx)
+			keyLimit = c.admitScan(ctx)
 		}
 		return c.compareListings(ctx, startAt, keyLimit)
 	}

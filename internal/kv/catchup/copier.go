@@ -15,6 +15,7 @@ import (
 	"skerry/internal/base/inflight"
 	"skerry/internal/base/wire"
 	"skerry/internal/format/diskset"
+	"skerry/internal/format/recordname"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/message"
@@ -57,7 +58,6 @@ type Copier struct {
 	isUrgent    atomic.Bool
 	lookupCount atomic.Uint64
 
-	slowSources                              slowSources
 	repairedCount, repairedBytes, batchCount atomic.Uint64
 }
 
@@ -141,8 +141,8 @@ type repairJob struct {
 
 // addMissing plans the copy of a revision that the local disk lacks. One that must not be copied is
 // queued instead, so that a recovery supersedes it unless its write is still in flight.
-func (j *repairJob) addMissing(revision *message.Candidate, found *sources) {
-	if revision.IsMarked() || found.describe().MayBeCommitted(revision.Disks) {
+func (j *repairJob) addMissing(revision *message.Candidate, found *sources, trustsMark bool) {
+	if revision.IsMarked() && trustsMark || found.describe().MayBeCommitted(revision.Disks) {
 		j.missing = append(j.missing, revision)
 	} else if j.failure.Err == nil {
 		j.failure = repairqueue.Failure{Err: errUncommitted, Revision: revision.Revision, IsUnmarked: true}
@@ -238,7 +238,8 @@ func (c *Copier) planRepairs(ctx context.Context, keys []*message.ScannedKey, fo
 			}
 			for _, revision := range job.Candidates {
 				if !coversRevision(local[index], revision.Revision, 0) {
-					job.addMissing(revision, found)
+					// A row is marked while it is in flight. A voting disk copies it from few peers only when it repeats the key.
+					job.addMissing(revision, found, verifyShards || !c.voter.IsVoting() || !recordname.IsRow(key.Key))
 				} else if !coversRevision(local[index], revision.Revision, revision.Flags&revisioned.Marked) {
 					if err := c.store.Mark(key.Key, revision.Revision); err != nil {
 						return nil, err
@@ -284,6 +285,9 @@ func (c *Copier) readLocalRecords(ctx context.Context, keys []*message.ScannedKe
 func (c *Copier) installBatch(ctx context.Context, jobs []*repairJob, found *sources, mode repairMode) error {
 	for _, job := range jobs {
 		for _, revision := range slices.Backward(job.missing) {
+			if mode == copyMissing && c.hasReceivedRow(job.Key, revision.Revision) {
+				continue
+			}
 			err := c.installRevision(ctx, job, revision, found)
 			if errors.Is(err, disk.ErrFull) && mode == verifyAndCopy {
 				// The key waits in the queue. A later one may be a repair that frees space, which the disk accepts.
@@ -295,6 +299,16 @@ func (c *Copier) installBatch(ctx context.Context, jobs []*repairJob, found *sou
 		job.ReleaseShards()
 	}
 	return c.store.Sync(ctx)
+}
+
+// hasReceivedRow reports whether key is a row that has arrived since its copy was planned. That copy
+// would count as missed by the peers to which the row was on its way too.
+func (c *Copier) hasReceivedRow(key string, revision revisioned.Revision) bool {
+	if !c.voter.IsVoting() || !recordname.IsRow(key) {
+		return false
+	}
+	records, _ := c.store.Get(key)
+	return coversRevision(records, revision, 0)
 }
 
 // installRevision stores this disk's shard of revision. If the revision cannot be

@@ -3,7 +3,6 @@ package catchup
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"skerry/internal/base/worker"
@@ -18,41 +17,12 @@ import (
 )
 
 const (
-	// A source that has not delivered a batch after slowSourceTimeout is replaced by another, and
-	// is then only a last resort for slowSourceDuration.
-	slowSourceTimeout  = 2 * time.Second
-	slowSourceDuration = 30 * time.Second
+	// A source that has not delivered a batch after slowSourceTimeout is replaced by another.
+	slowSourceTimeout = 2 * time.Second
 	// bodyBatchSize is small because the reads of one request are sequential, and on a source
 	// of a rebuild each waits behind several batches.
 	bodyBatchSize = 12
 )
-
-// slowSources lists the peers that recently failed to deliver shards in time. It is apart from
-// quorum.DiskHealth, because a disk that is slow at healing priority may serve clients promptly.
-type slowSources struct {
-	mutex       sync.Mutex
-	expiryTimes [diskset.MaxDiskCount]time.Time
-}
-
-func (s *slowSources) add(peers diskset.Mask) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for position := range peers.Positions() {
-		s.expiryTimes[position] = time.Now().Add(slowSourceDuration)
-	}
-}
-
-func (s *slowSources) list() (peers diskset.Mask) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	now := time.Now()
-	for position, expiryTime := range s.expiryTimes {
-		if now.Before(expiryTime) {
-			peers |= diskset.MaskOf(position)
-		}
-	}
-	return peers
-}
 
 // FetchBodies returns the body of each of revisions, with its padding, or nil if the peers cannot
 // supply it. It takes no lock. Neighbouring revisions share their reads, and this server's disk does none.
@@ -96,7 +66,7 @@ func countLogRuns(revisions []disk.ShardRef) (runCount int) {
 // fetchStoredBodies reads the revision of each job from the peer that keeps its body, which costs one
 // seek instead of one for each data shard. It returns the jobs that still need shards.
 func (c *Copier) fetchStoredBodies(ctx context.Context, jobs []*repairJob) (incomplete []*repairJob) {
-	usable := c.peers & c.set.ResponsivePositions() & c.set.ReadablePositions() &^ c.slowSources.list()
+	usable := c.peers &^ c.set.FindDelayedPositions(quorum.HealRead, quorum.MaxDelayMargin)
 	requests := shardRequests{detail: message.DetailBodies}
 	for _, job := range jobs {
 		position := protocol.FindPartition(c.set.Index, job.Key, c.set.AllPositions())
@@ -108,7 +78,7 @@ func (c *Copier) fetchStoredBodies(ctx context.Context, jobs []*repairJob) (inco
 	if requests.targets != 0 {
 		accepted, isTimeout, _ := c.readPeerShards(ctx, &requests, true) // fetchShards replaces what is missing.
 		if isTimeout {
-			c.slowSources.add(requests.targets &^ accepted)
+			c.set.RecordLateReads(requests.targets&^accepted, quorum.HealRead, slowSourceTimeout)
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(jobs), func(job *repairJob) bool { return job.missing[0].HasData() })
@@ -128,7 +98,7 @@ func (c *Copier) fetchShards(ctx context.Context, jobs []*repairJob) error {
 	answered := make([]diskset.Mask, len(jobs))
 	usable := c.peers
 	for {
-		slow := c.slowSources.list() | ^c.set.ReadablePositions()
+		slow := c.set.FindDelayedPositions(quorum.HealRead, quorum.MaxDelayMargin)
 		selected := make([]diskset.Mask, len(jobs))
 		requests := shardRequests{detail: message.DetailShards}
 		for index, job := range jobs {
@@ -149,7 +119,7 @@ func (c *Copier) fetchShards(ctx context.Context, jobs []*repairJob) error {
 			answered[index] |= selected[index] & accepted
 		}
 		if isTimeout {
-			c.slowSources.add(requests.targets &^ accepted)
+			c.set.RecordLateReads(requests.targets&^accepted, quorum.HealRead, slowSourceTimeout)
 		} else {
 			usable &^= requests.targets &^ accepted
 		}

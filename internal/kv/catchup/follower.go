@@ -64,9 +64,7 @@ type Follower struct {
 	lastSources sources
 	// gapStarts has the position at which the gap of each peer in gaps begins, or 0 if that is unknown.
 	gapStarts [diskset.MaxDiskCount]uint64
-	// failedLogPeers are those whose logs a copy in log order has abandoned.
-	failedLogPeers diskset.Mask
-	logReader      *logReader // nil unless a copy in log order is running
+	logCopy   logCopy
 	// nextDeletionKey is where copyDeletions continues.
 	nextDeletionKey string
 	held            *heldChanges
@@ -87,6 +85,7 @@ func NewFollower(copier *Copier, source *Source, dropper Dropper, workers *worke
 
 // Run returns when ctx ends or the incarnation has to be replaced.
 func (f *Follower) Run(ctx context.Context) error {
+	defer f.source.stopListings()
 	f.startTime = time.Now()
 	f.initialRecordCount = f.store.Stats().RecordCount
 	found, err := voter.LoadState(f.store, catchUpStateName, f.decode)
@@ -98,6 +97,9 @@ func (f *Follower) Run(ctx context.Context) error {
 	f.isBlank = f.isBlank || !found && !hasRecords
 	f.voter.SetBlank(f.isBlank)
 	f.counters.startedBlank.Store(f.isBlank)
+	if f.isBlank && f.comparison.logPosition > 0 {
+		f.logCopy = logCopy{listedCount: f.initialRecordCount, lastPageTime: f.startTime}
+	}
 
 	ctx, stop := context.WithCancelCause(fair.WithOwner(ctx, fair.CatchUp))
 	defer stop(nil)
@@ -118,6 +120,7 @@ func (f *Follower) Run(ctx context.Context) error {
 			return time.Until(f.nextPoll), err
 		},
 	}.Run(ctx)
+	_ = f.stopLogCopy() // ctx has ended, and the next incarnation repeats these copies.
 	return context.Cause(ctx)
 }
 
@@ -189,11 +192,14 @@ func (f *Follower) pollPeers(ctx context.Context) (hasMore bool, err error) {
 	}
 
 	f.lastSources = found
-	f.copier.isUrgent.Store(f.isVoteNeeded(found))
+	f.copier.isUrgent.Store(f.isVoteNeeded(found, replies.Accepted))
 	polled := map[int]pollReply{}
 	var tokenCeiling uint64
 	for position := range (found.present & replies.Accepted).Positions() {
 		polled[position], err = decodePollReply(replies.Bodies[position])
+		if err == nil {
+			err = f.voter.AdoptVersioningStates(polled[position].versioningStates)
+		}
 		if err != nil {
 			return false, fmt.Errorf("poll reply of position=%d: %w", position, err)
 		}
@@ -221,8 +227,9 @@ func (f *Follower) pollPeers(ctx context.Context) (hasMore bool, err error) {
 }
 
 // isVoteNeeded reports whether the set lacks a write quorum of voting disks, and this one can soon be part of it.
-func (f *Follower) isVoteNeeded(found sources) bool {
-	notVoting := f.set.AllPositions() &^ found.voting
+func (f *Follower) isVoteNeeded(found sources, answered diskset.Mask) bool {
+	// The first answer of a peer does not count as a source, so it says nothing about its vote.
+	notVoting := f.set.AllPositions() &^ found.voting &^ (answered &^ found.present)
 	if time.Since(f.startTime) < connectionTimeout {
 		notVoting &= found.present
 	}

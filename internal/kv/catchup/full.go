@@ -34,7 +34,7 @@ func (c *Copier) installInReserve(ctx context.Context, job *repairJob, revision 
 // copyDeletions advances a cyclic pass that copies only the tombstones of records that this disk holds.
 // The cursors of a full disk stop at the first copy that does not fit, before the deletions that would free it.
 func (f *Follower) copyDeletions(ctx context.Context) error {
-	keys, found, nextKey, err := f.copier.scanPage(ctx, f.nextDeletionKey, f.copier.AdmitScan(ctx))
+	keys, found, nextKey, err := f.copier.scanPage(ctx, f.nextDeletionKey, f.copier.admitScan(ctx))
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,9 @@
 package catchup
 
-import "cmp"
+import (
+	"cmp"
+	"time"
+)
 
 // Limits bounds the memory and the messages of catch-up. A zero field selects the default. Tests
 // lower them, so that a few writes reach the code for a large backlog.
@@ -13,6 +16,10 @@ type Limits struct {
 	RangeKeyCount int
 	// DigestPageSize bounds the keys of one round of a comparison. It is a multiple of DigestsPerCopy.
 	DigestPageSize int
+	// MinWindowKeyCount is the least number of keys that one scan of the index lists for a copy in log order.
+	MinWindowKeyCount int
+	// LogRereadTime is the time for each key in which such a copy regains its progress in another peer's log.
+	LogRereadTime time.Duration
 }
 
 func (l Limits) applyDefaults() Limits {
@@ -20,5 +27,7 @@ func (l Limits) applyDefaults() Limits {
 	l.ChangePageSize = cmp.Or(l.ChangePageSize, 1024)
 	l.RangeKeyCount = cmp.Or(l.RangeKeyCount, 32)
 	l.DigestPageSize = cmp.Or(l.DigestPageSize, maxDigestPageSize)
+	l.MinWindowKeyCount = cmp.Or(l.MinWindowKeyCount, 1<<15)
+	l.LogRereadTime = cmp.Or(l.LogRereadTime, 100*time.Microsecond)
 	return l
 }

@@ -45,10 +45,12 @@ func appendMarkedRecord(b []byte, marked disk.ShardRef) []byte {
 
 func (s *Source) handleScanLog(c voter.Call, body []byte) error {
 	request := &catchuppb.ScanLogRequest{}
-	if proto.Unmarshal(body, request) != nil {
+	if proto.Unmarshal(body, request) != nil || c.Sender < 0 {
 		return errcode.Malformed
 	}
-	scan := s.scanMarkedRecords
+	scan := func(ctx context.Context, request *catchuppb.ScanLogRequest) (*catchuppb.ScanLogReply, error) {
+		return s.scanMarkedRecords(ctx, c.Sender, request)
+	}
 	if request.ScanBytes == 0 {
 		scan = s.scanKeys
 	}
@@ -59,8 +61,13 @@ func (s *Source) handleScanLog(c voter.Call, body []byte) error {
 	return nil
 }
 
-func (s *Source) scanMarkedRecords(ctx context.Context, request *catchuppb.ScanLogRequest) (*catchuppb.ScanLogReply, error) {
-	records, nextPosition, isLast, err := s.store.ScanMarkedRecords(ctx, request.Position, int(min(request.ScanBytes, maxLogPageBytes)), disk.Heal)
+// scanMarkedRecords looks the listed keys up again, because their records must follow the purge epoch of the reply.
+func (s *Source) scanMarkedRecords(ctx context.Context, peer int, request *catchuppb.ScanLogRequest) (*catchuppb.ScanLogReply, error) {
+	keys, nextPosition, isLast, err := s.listings[peer].readPage(ctx, request.Position, min(request.ScanBytes, maxLogPageBytes))
+	if err != nil {
+		return nil, err
+	}
+	records, err := s.store.GetMarkedRecords(keys)
 	reply := &catchuppb.ScanLogReply{NextPosition: nextPosition, IsLast: isLast}
 	for _, marked := range records {
 		reply.MarkedRecords = appendMarkedRecord(reply.MarkedRecords, marked)

@@ -11,16 +11,16 @@ import (
 )
 
 const (
-	// prefetchedLogPageCount keeps the peer's disk reading while this one waits for the pacer or polls.
+	// prefetchedLogPageCount keeps the peer looking up keys while this one waits for the pacer or polls.
 	prefetchedLogPageCount = 4
-	// A peer is abandoned after logAttemptCount failed or late reads of one page. One failure is
-	// tolerated, because the next peer's log must be read from its start.
+	// A reader ends after logAttemptCount failed or late reads of one page.
 	logAttemptCount = 2
 	logPageTimeout  = 3 * time.Second
 
-	// A page is one read of the peer's log, which bounds the rate of the copy. Its size aims at
-	// logPageRecordCount records, and at a third of logPageTimeout at most.
-	logPageRecordCount = 2048
+	// A page is one batch, and thus about one read of each source. Its size in the peer's log aims
+	// at logPageRecordCount records, and at a third of logPageTimeout at most.
+	logPageRecordCount = 1792
+	maxLogPageKeyCount = 2048
 	minLogPageBytes    = 256 << 10
 	firstLogPageBytes  = 1 << 20
 	maxLogPageBytes    = 8 << 20
@@ -40,7 +40,7 @@ func (f *Follower) startLogReader(ctx context.Context, peer int, position uint64
 	ctx, cancel := context.WithCancel(ctx)
 	reader := &logReader{peer: peer, pages: make(chan logPage, prefetchedLogPageCount), cancel: cancel}
 	// Each abandoned peer extends the timeout, so that a set whose disks are all slow keeps its log order.
-	timeout := logPageTimeout << f.failedLogPeers.Count()
+	timeout := logPageTimeout << f.logCopy.failedPeers.Count()
 	f.workers.Go(func() {
 		defer close(reader.pages)
 		request := &catchuppb.ScanLogRequest{Position: position, ScanBytes: firstLogPageBytes}
@@ -50,8 +50,10 @@ func (f *Follower) startLogReader(ctx context.Context, peer int, position uint64
 			if reader.err = err; err != nil {
 				return
 			}
+			if page.NextPosition != request.Position { // Otherwise the peer is still scanning.
+				request.ScanBytes = selectLogPageBytes(request.ScanBytes, len(page.marked), time.Since(startTime))
+			}
 			request.Position = page.NextPosition
-			request.ScanBytes = selectLogPageBytes(request.ScanBytes, len(page.marked), time.Since(startTime))
 			select {
 			case reader.pages <- page:
 			case <-ctx.Done():

@@ -27,6 +27,8 @@ type trackedWrite struct {
 	lacking      diskset.Mask // valid once the write is classified
 	// isSuperseded means that a newer revision classified the write, so no mark says who holds it.
 	isSuperseded bool
+	// commit is set for a row. It is the write whose mark classifies the row.
+	commit *revisioned.Change
 }
 
 // MissedWrites filters the disk's change log down to what each peer may lack. A
@@ -47,10 +49,11 @@ type MissedWrites struct {
 	// unreportedEnd follows every copy that a peer may lack although the filter omits it.
 	unreportedEnd atomic.Uint64
 
-	mutex              sync.Mutex               // also orders the store's positions
-	pending            []*trackedWrite          // in log order; the first is unclassified
-	latest             map[string]*trackedWrite // unclassified writes by key
-	missed             []*trackedWrite          // classified and lacked by some peer, in log order
+	mutex              sync.Mutex                            // also orders the store's positions
+	pending            []*trackedWrite                       // in log order; the first is unclassified
+	latest             map[string]*trackedWrite              // unclassified writes by key
+	rows               map[revisioned.Change][]*trackedWrite // unclassified rows by their commit
+	missed             []*trackedWrite                       // classified and lacked by some peer, in log order
 	classifiedPosition uint64
 	// Above a peer's lastUntracked, missed has every classified write that the peer may lack.
 	lastUntracked [diskset.MaxDiskCount]uint64
@@ -64,6 +67,7 @@ type MissedWrites struct {
 // NewMissedWrites tracks the writes to store, the local disk of set, from the present head of its log.
 func NewMissedWrites(set *quorum.Set, store *disk.Store, limits Limits) *MissedWrites {
 	m := &MissedWrites{store: store, peers: listPeers(set), limits: limits.applyDefaults(), latest: map[string]*trackedWrite{}}
+	m.rows = map[revisioned.Change][]*trackedWrite{}
 	m.classifiedPosition = store.Head().Position
 	for position := range m.lastUntracked {
 		m.lastUntracked[position] = m.classifiedPosition
@@ -100,11 +104,31 @@ func (m *MissedWrites) PutRecord(key string, record revisioned.Record, shard []b
 	return nil
 }
 
-// RecordMark classifies the write that mark refers to.
+// PutRow stores a row, and tracks it until the mark of commit tells which peers lack it.
+func (m *MissedWrites) PutRow(key string, record revisioned.Record, shard []byte, commit revisioned.Change) (err error) {
+	write := &trackedWrite{
+		Change: revisioned.Change{Key: key, Revision: record.Revision, Flags: record.Flags}, deadline: time.Now().Add(markTimeout), commit: &commit,
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if write.position, err = m.store.Put(key, record, shard, nil); err != nil {
+		return err
+	}
+	m.pending = append(m.pending, write)
+	m.rows[commit] = append(m.rows[commit], write)
+	return nil
+}
+
+// RecordMark classifies the writes that mark refers to.
 func (m *MissedWrites) RecordMark(mark message.MarkRequest) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if write := m.latest[mark.Key]; write != nil && write.Revision == mark.Revision {
+	if mark.Subject != message.MarksRevision {
+		for _, row := range m.rows[revisioned.Change{Key: mark.Key, Revision: mark.Revision}] {
+			m.classifyWrite(row, m.peers&^mark.Acknowledged)
+		}
+	}
+	if write := m.latest[mark.Key]; write != nil && write.Revision == mark.Revision && mark.Subject != message.MarksOnlyRows {
 		write.Flags |= revisioned.Marked
 		m.classifyWrite(write, m.peers&^mark.Acknowledged)
 	}
@@ -112,7 +136,9 @@ func (m *MissedWrites) RecordMark(mark message.MarkRequest) {
 
 func (m *MissedWrites) classifyWrite(write *trackedWrite, lacking diskset.Mask) {
 	write.isClassified, write.lacking = true, lacking
-	if m.latest[write.Key] == write {
+	if write.commit != nil {
+		delete(m.rows, *write.commit)
+	} else if m.latest[write.Key] == write {
 		delete(m.latest, write.Key)
 	}
 }

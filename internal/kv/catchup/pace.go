@@ -25,6 +25,17 @@ type Pacer interface {
 	AdmitRecords(ctx context.Context, set, maxCount int) int
 	// AdmitBulkRecords is AdmitRecords for a copy in log order that asks only the sources of the shards.
 	AdmitBulkRecords(ctx context.Context, set, maxCount int) int
+	// RunStep calls work, and then pauses in proportion to its cost.
+	RunStep(ctx context.Context, set int, work func())
+}
+
+// RunStep paces a scan of the disk's index, unless the set needs the disk's vote.
+func (c *Copier) RunStep(ctx context.Context, work func()) {
+	if c.isUrgent.Load() {
+		work()
+	} else {
+		c.pacer.RunStep(ctx, c.set.Index, work)
+	}
 }
 
 func (c *Copier) admitRecords(ctx context.Context, maxCount int) int {
@@ -34,8 +45,8 @@ func (c *Copier) admitRecords(ctx context.Context, maxCount int) int {
 	return c.pacer.AdmitRecords(ctx, c.set.Index, maxCount)
 }
 
-// AdmitScan waits until a page of keys may be scanned, and returns its size.
-func (c *Copier) AdmitScan(ctx context.Context) (keyCount int) {
+// admitScan waits until a page of keys may be scanned, and returns its size.
+func (c *Copier) admitScan(ctx context.Context) (keyCount int) {
 	return lookupsPerCopy * c.admitRecords(ctx, message.MaxScanKeyCount/lookupsPerCopy)
 }
 
@@ -67,12 +78,12 @@ func (p *pacedCopier) startCopies(ctx context.Context, keys []string, skippedCou
 }
 
 // startBulkCopies is startCopies for Copier.copyMarkedRevisions.
-func (p *pacedCopier) startBulkCopies(ctx context.Context, keys []*message.ScannedKey, found *sources, logPeer int) {
+func (p *pacedCopier) startBulkCopies(ctx context.Context, keys []*message.ScannedKey, found *sources) {
 	c := p.copier
 	for len(keys) > 0 {
 		batch := keys[:c.pacer.AdmitBulkRecords(ctx, c.set.Index, len(keys))]
 		keys = keys[len(batch):]
-		p.copies.Go(func() error { return c.copyMarkedRevisions(ctx, batch, found, logPeer) })
+		p.copies.Go(func() error { return c.copyMarkedRevisions(ctx, batch, found) })
 	}
 }
 

@@ -28,6 +28,7 @@ type pollReply struct {
 	report       *catchuppb.DiskReport
 
 	remainingChangeCount, skippedBytes uint64
+	versioningStates                   []byte
 }
 
 // findGapStart returns the position from which a reset has moved the cursor, or 0 if the peer's log has no such position.
@@ -50,7 +51,7 @@ func (r *pollReply) append(b []byte) []byte {
 	return wire.AppendMessage(b, &catchuppb.PollReply{
 		TokenCeiling: r.tokenCeiling, HeadPosition: r.headPosition, Next: encodeCursor(r.next),
 		IsReset: r.isReset, HasMore: r.hasMore, Changes: message.AppendChanges(nil, r.changes), Report: r.report,
-		RemainingChangeCount: r.remainingChangeCount, SkippedBytes: r.skippedBytes,
+		RemainingChangeCount: r.remainingChangeCount, SkippedBytes: r.skippedBytes, VersioningStates: r.versioningStates,
 	})
 }
 
@@ -65,7 +66,7 @@ func decodePollReply(body []byte) (pollReply, error) {
 	reply := pollReply{
 		tokenCeiling: encoded.TokenCeiling, headPosition: encoded.HeadPosition, next: decodeCursor(encoded.Next),
 		isReset: encoded.IsReset, hasMore: encoded.HasMore, changes: message.ReadChanges(d), report: encoded.Report,
-		remainingChangeCount: encoded.RemainingChangeCount, skippedBytes: encoded.SkippedBytes,
+		remainingChangeCount: encoded.RemainingChangeCount, skippedBytes: encoded.SkippedBytes, versioningStates: encoded.VersioningStates,
 	}
 	return reply, d.Err()
 }

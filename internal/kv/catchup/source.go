@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"skerry/internal/base/worker"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
@@ -19,14 +20,27 @@ type Source struct {
 	localDisk
 	layout *topology.Tracker
 	missed *MissedWrites
+	// listings are indexed by the position of the peer.
+	listings [diskset.MaxDiskCount]logListing
 
 	reports atomic.Pointer[DiskReports]
 	queries queryHistory
 }
 
 // NewSource returns the Source of the disk of v, which must store its revisions through missed.
-func NewSource(v *voter.Voter, missed *MissedWrites, layout *topology.Tracker) *Source {
-	return &Source{localDisk: newLocalDisk(v), layout: layout, missed: missed}
+func NewSource(v *voter.Voter, missed *MissedWrites, layout *topology.Tracker, workers *worker.Pool) *Source {
+	s := &Source{localDisk: newLocalDisk(v), layout: layout, missed: missed}
+	for peer := range s.listings {
+		s.listings[peer] = logListing{store: s.store, workers: workers, limits: missed.limits}
+	}
+	return s
+}
+
+// stopListings ends the scans that run ahead of the peers' requests.
+func (s *Source) stopListings() {
+	for peer := range s.listings {
+		s.listings[peer].reset()
+	}
 }
 
 // ListHandlers returns the methods that a Source serves. A handler either returns an error or is responsible for the reply.
@@ -57,6 +71,9 @@ func (s *Source) handlePoll(c voter.Call, body []byte) error {
 		reply, err := s.missed.readChangePage(c.Request.Context(), c.Sender, request)
 		reply.tokenCeiling = tokenCeiling
 		reply.report = s.buildReport()
+		if request.Mode == catchuppb.PollRequest_NO_CHANGES {
+			reply.versioningStates = s.voter.EncodeVersioningStates()
+		}
 		return reply.append(state), err
 	})
 	return nil

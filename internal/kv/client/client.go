@@ -4,6 +4,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -82,21 +83,44 @@ func New(options Options) *Client {
 }
 
 // Get returns the newest revision of key. It fails with record.ErrNotFound only if a quorum confirms the absence.
+// A delete marker is returned together with that error.
 func (c *Client) Get(ctx context.Context, key record.Key, withData bool) (record.Value, error) {
-	return c.combineRead(ctx, key, withData)
+	return c.combineRead(ctx, readKey{key: key, withData: withData})
 }
 
-func (c *Client) sendRead(ctx context.Context, key record.Key, withData bool) (record.Value, error) {
+// GetVersion is Get for the version id of an object. The Revision of a noncurrent version is not that of the key.
+func (c *Client) GetVersion(ctx context.Context, key record.Key, id record.VersionID, withData bool) (record.Value, error) {
+	return c.combineRead(ctx, readKey{key: key, versionID: id, withData: withData})
+}
+
+// GetHead is Get with Value.Head, and without any Data.
+func (c *Client) GetHead(ctx context.Context, key record.Key) (record.Value, error) {
+	return c.combineRead(ctx, readKey{key: key, withHead: true})
+}
+
+// takeValue returns the value and the error of the reply to a read.
+func takeValue(reply *forward.Reply) (record.Value, error) {
+	isDeleteMarker := errors.Is(reply.Err, record.ErrNotFound) && reply.Value.HasVersions()
+	if reply.Err != nil && !isDeleteMarker {
+		return record.Value{}, reply.Err
+	}
+	return reply.Value, reply.Err
+}
+
+func (c *Client) sendRead(ctx context.Context, read readKey) (record.Value, error) {
+	key, usesCache := read.key, read.withData && read.versionID.IsZero()
 	var cached record.Value
-	if withData {
+	if usesCache {
 		cached, _ = c.values.Get(key)
 	}
 	route := c.newRoute(key)
-	reply := route.call(ctx, &forward.Request{Kind: forward.Read, Key: key, WithData: withData, CachedRevision: cached.Revision})
-	if reply.Err != nil {
-		return record.Value{}, reply.Err
+	reply := route.call(ctx, &forward.Request{
+		Kind: forward.Read, Key: key, WithData: read.withData, CachedRevision: cached.Revision, VersionID: read.versionID, WithHead: read.withHead,
+	})
+	value, err := takeValue(&reply)
+	if err != nil || !usesCache {
+		return value, err
 	}
-	value := reply.Value
 	if len(value.Data) > 0 {
 		c.values.Set(key, value, int64(len(value.Data)+len(value.Meta))+valueOverheadBytes)
 	} else if value.Revision == cached.Revision {
@@ -117,11 +141,8 @@ func (c *Client) Rewrite(ctx context.Context, key record.Key) (record.Value, err
 // RewriteWithData is Rewrite for a caller that has read the Data of what is probably the newest revision.
 func (c *Client) RewriteWithData(ctx context.Context, key record.Key, known record.KnownData) (record.Value, error) {
 	route := c.newRoute(key)
-	reply := route.call(ctx, &forward.Request{Kind: forward.Rewrite, Key: key, WithData: true, Known: known})
-	if reply.Err != nil {
-		return record.Value{}, reply.Err
-	}
-	return reply.Value, nil
+	reply := route.call(ctx, &forward.Request{Kind: forward.Rewrite, Key: key, WithData: true, WithHead: true, Known: known})
+	return takeValue(&reply)
 }
 
 // MajorityTime is quorum.Set.MajorityTime of set.

@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"skerry/internal/kv/record"
+	"skerry/internal/kv/sendtime"
 )
 
 // A gateway has few reads and few overwrites of one key in flight, and combines those that wait.
@@ -17,8 +19,9 @@ const (
 )
 
 type readKey struct {
-	key      record.Key
-	withData bool
+	key                record.Key
+	versionID          record.VersionID
+	withData, withHead bool
 }
 
 type readResult struct {
@@ -28,12 +31,13 @@ type readResult struct {
 
 type writeResult struct {
 	modTime time.Time
+	order   Order
 	err     error
 }
 
-func (c *Client) combineRead(ctx context.Context, key record.Key, withData bool) (record.Value, error) {
-	result, err := c.reads.Do(ctx, readKey{key: key, withData: withData}, func() (readResult, bool) {
-		value, err := c.sendRead(ctx, key, withData)
+func (c *Client) combineRead(ctx context.Context, read readKey) (record.Value, error) {
+	result, err := c.reads.Do(ctx, read, func() (readResult, bool) {
+		value, err := c.sendRead(ctx, read)
 		isShareable := ctx.Err() == nil
 		return readResult{value: value, err: err}, isShareable
 	})
@@ -52,14 +56,17 @@ func (c *Client) combineOverwrite(ctx context.Context, key record.Key, write rec
 		isSuperseded = false
 		modTime, err := c.sendWrite(ctx, key, write, clientWrite)
 		// A write that is no longer fresh must not replace the newer ones that wait for it.
-		isShareable := ctx.Err() == nil && clientWrite.isFresh()
-		return writeResult{modTime: modTime, err: err}, isShareable
+		isShareable := ctx.Err() == nil && clientWrite.isFresh() && !errors.Is(err, sendtime.ErrUnauthorized)
+		return writeResult{modTime: modTime, order: clientWrite.GetOrder(), err: err}, isShareable
 	})
 	if err != nil {
 		return time.Time{}, err
 	}
 	if isSuperseded && !clientWrite.isFresh() {
 		return time.Time{}, record.ErrTooLate
+	}
+	if isSuperseded {
+		clientWrite.setOrder(Order{Revision: result.order.Revision})
 	}
 	return result.modTime, result.err
 }

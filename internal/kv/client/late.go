@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"skerry/internal/kv/forward"
@@ -41,6 +42,7 @@ type ClientWrite struct {
 	WriteRules
 	client  *Client
 	request *sendtime.Request
+	order   Order
 }
 
 // BeginRequest returns ctx if it has a sendtime.Request, and otherwise a context for a request that is sent now.
@@ -115,11 +117,30 @@ func (w *ClientWrite) isFresh() bool { return w == nil || w.getRemainingFreshnes
 // limitWriteTime sets when request expires, and what it may replace. The holder
 // enforces both, because this server can stall right after this check.
 func (r *route) limitWriteTime(ctx context.Context, request *forward.Request) error {
-	if r.write != nil {
-		return r.write.limitRequest(ctx, r, request)
+	if r.write == nil {
+		request.ExpiresAt = r.client.clock.Now() + ticketLifetime
+		return r.limitToAuthorization(ctx, sendtime.FindRequest(ctx), request)
 	}
-	request.ExpiresAt = r.client.clock.Now() + ticketLifetime
-	return nil
+	if err := r.write.limitRequest(ctx, r, request); err != nil {
+		return err
+	}
+	return r.limitToAuthorization(ctx, r.write.request, request)
+}
+
+// limitToAuthorization makes request expire before a revocation that this server has missed must take effect.
+func (r *route) limitToAuthorization(ctx context.Context, sender *sendtime.Request, request *forward.Request) error {
+	if sender == nil || sender.Authorizer == nil {
+		return nil
+	}
+	// As its own holder, a server that was frozen with its clock could commit before it has heard from any peer.
+	if r.set.Servers[r.holder] == r.set.Transport.Self() {
+		if err := r.set.ConfirmClock(ctx, sender.GetLastReadTime()); err != nil {
+			return err
+		}
+	}
+	validUntil, err := sender.RenewAuthorization(ctx)
+	request.ExpiresAt = min(request.ExpiresAt, validUntil)
+	return err
 }
 
 func (w *ClientWrite) limitRequest(ctx context.Context, writeRoute *route, request *forward.Request) error {
@@ -197,6 +218,10 @@ func (w *ClientWrite) readPredecessor(ctx context.Context, route route) (*protoc
 	if err != nil {
 		return nil, err
 	}
+	// The read may have waited for the connections whose handshakes assume a freeze.
+	if w.request.HasUnknownAge() {
+		return nil, record.ErrTooLate
+	}
 	return &protocol.Predecessor{Revision: reply.Value.Revision, Token: reply.Token}, w.checkModTime(modTime)
 }
 
@@ -217,14 +242,37 @@ func (w *ClientWrite) includeChangeTime(ctx context.Context, current record.Valu
 
 func (w *ClientWrite) checkModTime(modTime time.Time) error {
 	// modTime is by another server's time of the set.
-	sendTime := w.client.sets.Get(w.Key.Set).EarliestNow().Add(-w.request.EstimateAge(w.getSetTime()))
-	if w.SentAfter.After(sendTime) {
-		sendTime = w.SentAfter
+	age := w.request.EstimateAge(w.getSetTime())
+	now := w.findEarliestNow(age)
+	sendTime := now.Add(-age)
+	// No request is sent after its arrival. A SentAfter that is well beyond that is by other clocks, and proves nothing.
+	if arrivalTime := now.Add(-w.request.GetHeaderAge()); w.SentAfter.After(sendTime) && protocol.MayReplaceLate(arrivalTime, w.SentAfter) {
+		sendTime = slices.MinFunc([]time.Time{w.SentAfter, arrivalTime}, time.Time.Compare)
 	}
 	if !protocol.MayReplaceLate(sendTime, modTime) {
 		return record.ErrTooLate
 	}
 	return nil
+}
+
+// findEarliestNow returns the lowest time of any set that may have written the key within age. Sets on other servers have other clocks.
+func (w *ClientWrite) findEarliestNow(age time.Duration) time.Time {
+	sets := w.client.sets
+	layout := sets.Layout.Current()
+	key := w.Key.Relocate(layout)
+	earliest := sets.Get(key.Set).EarliestNow()
+	_, move := key.FindRole(layout)
+	mayHaveMoved := key != w.Key || move != nil || layout.Sets[key.Set].ImportedAt != 0 && sets.Layout.GetAge() <= age
+	if !mayHaveMoved {
+		return earliest
+	}
+	for _, set := range sets.ListAll() {
+		// The servers of an unrelated set may be down or retired.
+		if now := set.EarliestNow(); !now.IsZero() && now.Before(earliest) {
+			earliest = now
+		}
+	}
+	return earliest
 }
 
 // isCoveredBy reports whether the start time of overwrite also protects w from late writes, so that w may count

@@ -11,6 +11,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/recordname"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/message"
@@ -44,6 +45,11 @@ func (r *route) waitForLayouts(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// isLimitedToSets is false for rows during a move. They have no holder that could find them in another set.
+func isLimitedToSets(layout *topology.Topology, request record.ScanRequest) bool {
+	return request.Sets != nil && (len(layout.Moves) == 0 || !recordname.IsRow(request.Prefix))
+}
+
 // listScanSets returns the sets that hold the keys of request in layout.
 func listScanSets(layout *topology.Topology, request record.ScanRequest) []int {
 	if request.IsSingleSlot {
@@ -54,7 +60,7 @@ func listScanSets(layout *topology.Topology, request record.ScanRequest) []int {
 		return []int{layout.GetSlotOwner(slot)}
 	}
 	return slices.DeleteFunc(layout.ListServingSets(), func(set int) bool {
-		return request.Sets != nil && !slices.Contains(request.Sets, set)
+		return isLimitedToSets(layout, request) && !slices.Contains(request.Sets, set)
 	})
 }
 
@@ -65,19 +71,31 @@ func (c *Client) Scan(ctx context.Context, request record.ScanRequest) (entries 
 }
 
 // ScanPage returns up to Limit entries in name order. It reflects every write that was acknowledged before the call.
-func (c *Client) ScanPage(ctx context.Context, request record.ScanRequest) (record.ScanPage, error) {
+func (c *Client) ScanPage(ctx context.Context, request record.ScanRequest) (page record.ScanPage, err error) {
+	err = c.readInCurrentLayout(ctx, request, func(layout *topology.Topology, sets []int) (err error) {
+		page, err = c.scanSets(ctx, layout, sets, request)
+		return err
+	})
+	if err != nil {
+		return record.ScanPage{}, err
+	}
+	return page, nil
+}
+
+// readInCurrentLayout calls read for the sets that hold the keys of request, and again if their replies reveal a later layout.
+func (c *Client) readInCurrentLayout(ctx context.Context, request record.ScanRequest, read func(layout *topology.Topology, sets []int) error) error {
 	for {
 		layout := c.sets.Layout.Current()
 		sets := listScanSets(layout, request)
-		page, err := c.scanSets(ctx, layout, sets, request)
+		err := read(layout, sets)
 		// A key that has moved since layout may have been missed in both of its sets.
 		outdated := slices.IndexFunc(sets, func(set int) bool { return !protocol.IsLayoutCurrent(layout, c.sets.Get(set).View.State()) })
 		if outdated < 0 {
-			return page, err
+			return err
 		}
 		epoch := c.sets.Get(sets[outdated]).View.State().LayoutEpoch
 		if _, err := c.sets.Layout.WaitForEpoch(ctx, epoch, retryTimeout); err != nil {
-			return record.ScanPage{}, cmp.Or(ctx.Err(), fmt.Errorf("%w: this server has not received layout epoch=%d", record.ErrUnavailable, epoch))
+			return cmp.Or(ctx.Err(), fmt.Errorf("%w: this server has not received layout epoch=%d", record.ErrUnavailable, epoch))
 		}
 	}
 }
@@ -151,8 +169,9 @@ func (c *Client) OmitImported(ctx context.Context, move *topology.Move, names []
 		return nil, err
 	}
 	for index, candidates := range revisions {
-		isImported := len(candidates) > 0 && candidates[0].IsMarked() && candidates[0].Flags&revisioned.HasExtents == 0
-		if !isImported {
+		// Older versions may have extents, and a row is marked before it is on enough disks.
+		isImported := len(candidates) > 0 && candidates[0].IsMarked() && candidates[0].Flags&(revisioned.HasExtents|revisioned.Versioned) == 0
+		if !isImported || recordname.IsRow(names[index]) {
 			remaining = append(remaining, names[index])
 		}
 	}

@@ -43,10 +43,10 @@ func (t *WriteTracker) End(isReceiptNeeded bool) {
 
 // ResolveReceipt fences the write of key that receipt describes, and returns its outcome.
 // That is protocol.Unknown if the key's request list no longer covers the receipt.
-func (c *Client) ResolveReceipt(ctx context.Context, key record.Key, receipt record.Receipt) (protocol.Outcome, error) {
+func (c *Client) ResolveReceipt(ctx context.Context, key record.Key, receipt record.Receipt) (protocol.Outcome, record.Result, error) {
 	route := c.newRoute(key)
 	reply := route.call(ctx, &forward.Request{Kind: forward.Resolve, Identity: forward.Identity{RequestID: receipt.RequestID}, Ticket: receipt.Ticket})
-	return reply.Outcome, reply.Err
+	return reply.Outcome, reply.Result, reply.Err
 }
 
 // getTracker accepts a nil receiver.

@@ -73,7 +73,7 @@ func (s *setScan) needsFurtherRound(key *message.ScannedKey) bool {
 
 // isLikelyLive is certain for a key that needs no further round.
 func (s *setScan) isLikelyLive(key *message.ScannedKey) bool {
-	return len(key.Candidates) > 0 && key.Candidates[0].Flags&revisioned.Tombstone == 0 && s.findRole(key) != protocol.Foreign
+	return len(key.Candidates) > 0 && key.Candidates[0].Flags&s.request.GetAbsenceFlags() == 0 && s.findRole(key) != protocol.Foreign
 }
 
 // completeRevisions leaves each key of the page with the newest revision of V voting disks.
@@ -141,24 +141,30 @@ func (c *Client) resolveKeys(ctx context.Context, scan *setScan, isStrict bool) 
 	for _, index := range holderIndexes {
 		key := scan.keys[index]
 		group.Go(func() (err error) {
-			values[index], err = c.resolveUnmarked(groupContext, record.Key{Set: scan.set.Index, Name: key.Key}, key.Candidates[0].Record, isStrict)
+			values[index], err = c.resolveUnmarked(groupContext, record.Key{Set: scan.set.Index, Name: key.Key}, key.Candidates[0].Record, scan.request.OmitsDeleteMarkers, isStrict)
 			return err
 		})
 	}
 	return values, group.Wait()
 }
 
-func (c *Client) resolveUnmarked(ctx context.Context, key record.Key, newest revisioned.Record, isStrict bool) (value record.Value, err error) {
-	if isStrict {
+func (c *Client) resolveUnmarked(ctx context.Context, key record.Key, newest revisioned.Record, omitsDeleteMarkers, isStrict bool,
+) (value record.Value, err error) {
+	switch {
+	case isStrict:
 		value, err = c.Rewrite(ctx, key)
-	} else {
+	case omitsDeleteMarkers:
 		value, err = c.Get(ctx, key, false)
+	default:
+		value, err = c.GetHead(ctx, key)
 	}
 	switch {
 	case isStrict && errors.Is(err, record.ErrScopeClosed):
 		return record.ParseValue(newest) // only the rewrite of a live revision is refused
-	case errors.Is(err, record.ErrNotFound):
+	case errors.Is(err, record.ErrNotFound) && omitsDeleteMarkers:
 		return record.Value{}, nil
+	case errors.Is(err, record.ErrNotFound):
+		return value, nil // zero unless it is a delete marker
 	}
 	return value, err
 }

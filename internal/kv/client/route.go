@@ -1,13 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"skerry/internal/base/clock"
-	"skerry/internal/cluster/health"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
@@ -43,6 +43,7 @@ type route struct {
 	firstMovedAt time.Time // of the current run of errcode.SlotMoved replies
 	backoff      clock.Backoff
 
+	usesRelay        bool // holder is one of findRelays
 	isUnreachable    bool // no server of the set was responsive at the latest selectHolder
 	needsWriteQuorum bool // of the latest request
 	role             outageRole
@@ -74,33 +75,29 @@ func (r *route) selectHolder() {
 	if r.responsive&^r.excluded == 0 {
 		r.excluded = 0
 	}
-	if relays := r.findRelays(); relays != 0 {
-		r.holder = protocol.SelectHolder(r.keyHash, relays)
-		return
-	}
-	// A server that has just returned gets its keys back in the order of their hashes.
-	for remaining := r.responsive &^ r.excluded; remaining != 0; {
-		candidate := protocol.SelectHolder(r.keyHash, remaining)
-		if int(r.keyHash%health.FullShare) < r.set.Transport.Health().SlowStartShare(r.set.Servers[candidate]) {
-			r.holder = candidate
-			return
-		}
-		remaining &^= diskset.MaskOf(candidate)
-	}
-	r.holder = protocol.SelectHolder(r.keyHash, r.responsive&^r.excluded)
+	relays := r.findRelays()
+	r.usesRelay = relays != 0
+	r.holder = forward.SelectHolder(r.set, r.keyHash, cmp.Or(relays, r.responsive&^r.excluded))
 }
 
-// findRelays returns the servers that reach the preferred holder, if this one does not. The second
-// choice need not be among them, and would then compete with the preferred holder for the lock.
+// findRelays returns the servers that reach the key's holder, if this one does not. The next
+// choice need not be among them, and would then compete with the holder for the lock.
 func (r *route) findRelays() diskset.Mask {
 	if r.responsive == r.set.AllPositions() {
 		return 0
 	}
-	preferred := protocol.SelectHolder(r.keyHash, r.set.AllPositions())
-	if r.responsive.Has(preferred) {
-		return 0
+	for remaining := r.set.AllPositions() &^ r.excluded; remaining != 0; {
+		position := protocol.SelectHolder(r.keyHash, remaining)
+		if !r.responsive.Has(position) {
+			if relays := r.set.Health[position].GetRelays() & r.responsive &^ r.excluded; relays != 0 {
+				return relays
+			}
+		} else if forward.HasShare(r.set, r.keyHash, position) {
+			return 0
+		}
+		remaining &^= diskset.MaskOf(position)
 	}
-	return r.set.Health[preferred].GetRelays() & r.responsive &^ r.excluded
+	return 0
 }
 
 // prepareRetry waits before another attempt, or returns the error that ends the call.
@@ -156,13 +153,26 @@ func (r *route) send(ctx context.Context, request *forward.Request) forward.Repl
 	if r.isUnreachable && !r.joinOutage(ctx) {
 		return forward.Reply{Err: errSetUnreachable, Outcome: protocol.NotApplied}
 	}
+	r.addressRequest(request)
+	reply := forward.Send(ctx, r.set, r.holder, request)
+	r.observeReply(reply)
+	return reply
+}
+
+func (r *route) addressRequest(request *forward.Request) {
 	request.Key = r.key
 	request.IsForced = r.failureCount > immediateRetryCount
-	request.RelayTargets = 0
-	if !request.IsForced {
+	switch {
+	case request.IsForced:
+		request.RelayTargets = 0
+	case r.usesRelay: // Only the relay knows whether the unreachable server has given up its keys.
+		request.RelayTargets = r.set.AllPositions() &^ r.excluded
+	default:
 		request.RelayTargets = r.set.AllPositions() &^ r.responsive &^ r.excluded
 	}
-	reply := forward.Send(ctx, r.set, r.holder, request)
+}
+
+func (r *route) observeReply(reply forward.Reply) {
 	isAbandoned := errors.Is(reply.Err, context.Canceled) || errors.Is(reply.Err, context.DeadlineExceeded)
 	if !isAbandoned && !isRetryable(reply.Err) {
 		r.recordAnswer()
@@ -172,7 +182,6 @@ func (r *route) send(ctx context.Context, request *forward.Request) forward.Repl
 		epoch.Store(reply.AbsenceToken)
 	}
 	if reply.FirstListedToken > reply.AbsenceToken {
-		r.client.firstListedTokens.Set(request.Key, reply.FirstListedToken, 1)
+		r.client.firstListedTokens.Set(r.key, reply.FirstListedToken, 1)
 	}
-	return reply
 }

@@ -42,10 +42,10 @@ func (c *Client) scanSets(ctx context.Context, layout *topology.Topology, sets [
 	defer permit.Release()
 	scans := make([]*setScan, len(sets))
 	// ScanPage checks the epoch of a destination only if that set is scanned. A strict scan must rewrite exported keys.
-	readsImporters := len(layout.Moves) > 0 && request.Sets == nil && !request.Strict
+	readsImporters := len(layout.Moves) > 0 && !isLimitedToSets(layout, request) && !request.Strict
 	for index, set := range sets {
 		scans[index] = &setScan{set: c.sets.Get(set), layout: layout, readsImporters: readsImporters, request: message.ScanRequest{
-			Prefix: request.Prefix, StartAt: request.StartAt, Delimiter: request.Delimiter, IsListing: true,
+			Prefix: request.Prefix, StartAt: request.StartAt, Delimiter: request.Delimiter, IsListing: true, OmitsDeleteMarkers: request.OmitsDeleteMarkers,
 		}}
 	}
 	var entries []record.ScanEntry

@@ -29,8 +29,14 @@ func (c *Client) writeRecord(ctx context.Context, key record.Key, write record.W
 		return modTime, fmt.Errorf("record has metaSize=%d dataSize=%d, limits are %d and %d",
 			len(write.Meta), len(write.Data), record.MaxMetaSize, record.MaxDataSize)
 	}
+	if err := write.CheckObjectLock(); err != nil {
+		return modTime, err
+	}
 	if write.IsPlainOverwrite() && clientWrite.isFresh() {
 		return c.combineOverwrite(ctx, key, write, clientWrite)
+	}
+	if len(write.Removals) > 0 {
+		return c.sendRemovals(ctx, key, write, clientWrite)
 	}
 	return c.sendWrite(ctx, key, write, clientWrite)
 }
@@ -49,12 +55,17 @@ func (c *Client) sendWrite(ctx context.Context, key record.Key, write record.Wri
 			return modTime, err
 		}
 		reply := route.send(ctx, &request)
-		if reply.Outcome == protocol.Unknown {
+		wasResolved := reply.Outcome == protocol.Unknown
+		if wasResolved {
 			reply = route.resolveWrite(ctx, request, reply)
 		}
 		switch {
 		case reply.Outcome != protocol.NotApplied:
 			if reply.Err == nil {
+				reply.Err = storeResult(&write, &reply)
+				clientWrite.setOrder(findOrder(&request, &reply, wasResolved))
+			}
+			if reply.Err == nil && !reply.Value.HasVersions() {
 				c.announceOverwrite(ctx, route.key)
 			}
 			return reply.Value.ModTime, reply.Err
@@ -63,6 +74,9 @@ func (c *Client) sendWrite(ctx context.Context, key record.Key, write record.Wri
 				return modTime, record.ErrPreconditionFailed
 			}
 			return reply.Value.ModTime, record.ErrOverwritten
+		case errors.Is(reply.Err, record.ErrProtected) && write.Result != nil:
+			write.Result.Outcomes = reply.Result.Outcomes
+			return modTime, reply.Err
 		case errors.Is(reply.Err, errcode.PredecessorReplaced):
 			continue // A recovery may only have renumbered the predecessor.
 		case errors.Is(reply.Err, errcode.TicketExpired):

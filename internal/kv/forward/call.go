@@ -41,29 +41,37 @@ type call[T *Reply | []byte] struct {
 func startCall[T *Reply | []byte](
 	ctx context.Context, set *quorum.Set, holder int, request *Request, decode func(transport.Payload) T,
 ) call[T] {
+	started := newCall[T](set, holder)
+	var expiry clock.PeerTime
+	if request.Kind == Write {
+		expiry = set.Transport.Clock().ConvertToPeerTime(started.server, request.ExpiresAt)
+	}
+	head, data := request.encode(set.AppendPrefix(buffer.Get(HeadBufferSize)[:0]), expiry)
+	started.send(fair.GetOwner(ctx), rpc.Forward, decode, head, data)
+	buffer.Put(head)
+	return started
+}
+
+func newCall[T *Reply | []byte](set *quorum.Set, holder int) call[T] {
 	t, server := set.Transport, set.Servers[holder]
 	results := make(chan callResult[T], 2)
 	// The holder may have become unresponsive since it was selected. The call must not wait for its disconnection then.
 	hasResponsiveServer := t.Health().IsResponsive(server) || set.ResponsivePositions() != 0
-	started := call[T]{transport: t, set: set, server: server, canFailOver: server != t.Self() && hasResponsiveServer, results: results}
-	var expiry clock.PeerTime
-	if request.Kind == Write {
-		expiry = t.Clock().ConvertToPeerTime(server, request.ExpiresAt)
-	}
-	head, data := request.encode(set.AppendPrefix(buffer.Get(HeadBufferSize)[:0]), expiry)
-	options := transport.CallOptions{Class: transport.Small, Method: rpc.Forward, Timeout: replyTimeout, Owner: fair.GetOwner(ctx)}
-	started.handle = t.StartCall(server, options, func(payload transport.Payload, err error) {
+	return call[T]{transport: t, set: set, server: server, canFailOver: server != t.Self() && hasResponsiveServer, results: results}
+}
+
+func (c *call[T]) send(owner fair.Owner, method rpc.Method, decode func(transport.Payload) T, head, data []byte) {
+	options, results := transport.CallOptions{Class: transport.Small, Method: method, Timeout: replyTimeout, Owner: owner}, c.results
+	c.handle = c.transport.StartCall(c.server, options, func(payload transport.Payload, err error) {
 		if err != nil {
 			results <- callResult[T]{err: err}
 		} else {
 			results <- callResult[T]{reply: decode(payload)}
 		}
 	}, head, data)
-	buffer.Put(head)
-	return started
 }
 
-// wait fails when the holder becomes unresponsive. With reportsSilence it may return errSilent, and can then be repeated.
+// wait fails when the holder loses its keys. With reportsSilence it may return errSilent, and can then be repeated.
 func (c *call[T]) wait(ctx context.Context, reportsSilence bool) (T, error) {
 	ticker := time.NewTicker(holderCheckInterval)
 	defer ticker.Stop()
@@ -86,7 +94,7 @@ func (c *call[T]) wait(ctx context.Context, reportsSilence bool) (T, error) {
 		}
 		switch {
 		case len(c.results) > 0:
-		case c.canFailOver && !c.transport.Health().IsResponsive(c.server):
+		case c.canFailOver && !c.transport.Health().KeepsKeys(c.server):
 			return nil, fmt.Errorf("holder server=%d is unresponsive", c.server)
 		case reportsSilence && c.transport.CountReceivedBytes(c.server) == byteCount:
 			return nil, errSilent

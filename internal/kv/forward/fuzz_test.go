@@ -41,12 +41,12 @@ func FuzzDecodeReply(f *testing.F) {
 	state.Encode("name", 2)
 	for _, err := range []error{nil, record.ErrNotFound, record.ErrUnavailable, errcode.TicketExpired} {
 		example := Reply{Err: err, Token: 8, HighestToken: 9, AbsenceToken: 1}
-		f.Add(example.Encode(nil, state, nil))
+		f.Add(example.Encode(nil, state, false, nil))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		decoded := decodeReply(payload)
 		require.LessOrEqual(t, uint(decoded.Value.DataSize), uint(record.MaxDataSize))
-		head := decoded.Encode(nil, nil, nil)
+		head := decoded.Encode(nil, nil, false, nil)
 		actual := decodeReply(head)
 		require.Equal(t, decoded.Token, actual.Token)
 		require.Equal(t, decoded.Outcome, actual.Outcome)

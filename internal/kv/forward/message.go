@@ -35,6 +35,8 @@ const (
 	Resolve
 	// Rewrite commits the newest revision again under a new token.
 	Rewrite
+	// Flush commits a head again if it has entries, which stores them as rows.
+	Flush
 )
 
 // Identity tells a holder which write this is, and which earlier ones of its gateway
@@ -60,6 +62,11 @@ type Request struct {
 	// SilentHolder, unless it is empty, makes a Read the hedge of one that was sent to this position.
 	SilentHolder diskset.Mask
 
+	// WithHead asks for Value.Head.
+	WithHead bool
+	// VersionID, unless it is zero, selects the version that a Read returns. A Rewrite stores its row again if it is current.
+	VersionID record.VersionID
+
 	// Known belongs to Rewrite. It spares the holder a read if that revision is the newest.
 	Known record.KnownData
 
@@ -81,7 +88,36 @@ type Request struct {
 const (
 	predecessorFlag = 1 << iota
 	minAgeFlag
+	versionsFlag
 )
+
+// These flags share a byte. A release that knows only the first takes any other for it.
+const (
+	withDataFlag = 1 << iota
+	withHeadFlag
+	versionIDFlag
+)
+
+func (r *Request) appendReadOptions(b []byte) []byte {
+	var flags byte
+	for flag, isSet := range [...]bool{r.WithData, r.WithHead, !r.VersionID.IsZero()} {
+		if isSet {
+			flags |= 1 << flag
+		}
+	}
+	if b = append(b, flags); flags&versionIDFlag != 0 {
+		b = message.AppendRevision(b, r.VersionID)
+	}
+	return b
+}
+
+func (r *Request) readReadOptions(d *wire.Decoder) {
+	flags := d.Byte()
+	r.WithData, r.WithHead = flags&withDataFlag != 0, flags&withHeadFlag != 0
+	if flags&versionIDFlag != 0 {
+		r.VersionID = message.ReadRevision(d)
+	}
+}
 
 // encode appends the request to b, except for the Data of a write, which follows it.
 func (r *Request) encode(b []byte, expiry clock.PeerTime) (head, data []byte) {
@@ -89,7 +125,7 @@ func (r *Request) encode(b []byte, expiry clock.PeerTime) (head, data []byte) {
 	b = wire.AppendString(b, r.Key.Name)
 	b = r.RelayTargets.Append(b)
 	b = wire.AppendBool(b, r.IsForced)
-	b = wire.AppendBool(b, r.WithData)
+	b = r.appendReadOptions(b)
 	b = message.AppendRevision(b, r.CachedRevision)
 	b = r.SilentHolder.Append(b)
 	if r.Kind == Write || r.Kind == Resolve {
@@ -118,6 +154,10 @@ func (r *Request) encode(b []byte, expiry clock.PeerTime) (head, data []byte) {
 		b[flagsIndex] |= minAgeFlag
 		b = wire.AppendUvarint(b, uint64(*r.MinAge))
 	}
+	if hasVersionFields(r.Write) {
+		b[flagsIndex] |= versionsFlag
+		b = appendVersionFields(b, r.Write)
+	}
 	return appendWriteHead(b, r.Write), r.Write.Data
 }
 
@@ -135,8 +175,11 @@ func appendWriteHead(b []byte, w *record.Write) []byte {
 	return wire.AppendInt(b, len(w.Data))
 }
 
-func readWrite(d *wire.Decoder) *record.Write {
+func readWrite(d *wire.Decoder, flags byte) *record.Write {
 	w := &record.Write{}
+	if flags&versionsFlag != 0 {
+		readVersionFields(d, w)
+	}
 	w.Delete = d.Bool()
 	w.HasExtents = d.Bool()
 	w.KeepModTime = d.Bool()
@@ -165,11 +208,11 @@ func DecodeRequest(payload []byte, sets *quorum.Sets) (Request, error) {
 }
 
 func readRequest(d *wire.Decoder) (r Request, expiry clock.PeerTime) {
-	r.Kind = Kind(d.Int(int(Rewrite)))
+	r.Kind = Kind(d.Int(int(Flush)))
 	r.Key.Name = d.Text()
 	r.RelayTargets = diskset.ReadMask(d)
 	r.IsForced = d.Bool()
-	r.WithData = d.Bool()
+	r.readReadOptions(d)
 	r.CachedRevision = message.ReadRevision(d)
 	r.SilentHolder = diskset.ReadMask(d)
 	if r.Kind == Write || r.Kind == Resolve {
@@ -193,7 +236,7 @@ func readRequest(d *wire.Decoder) (r Request, expiry clock.PeerTime) {
 	if flags&minAgeFlag != 0 {
 		r.MinAge = new(time.Duration(d.Uvarint()))
 	}
-	r.Write = readWrite(d)
+	r.Write = readWrite(d, flags)
 	return r, expiry
 }
 
@@ -214,10 +257,12 @@ type Reply struct {
 
 	// Value has no Data unless it was requested, and then no StartTime. It is a tombstone together with record.ErrNotFound.
 	Value record.Value
+	// Result belongs to a write that has applied.
+	Result record.Result
 }
 
 // Encode appends the reply to b with state, which may be nil, in place of Value. data follows it.
-func (r *Reply) Encode(b []byte, state *record.State, data []byte) []byte {
+func (r *Reply) Encode(b []byte, state *record.State, withHead bool, data []byte) []byte {
 	code := errcode.Classify(r.Err, errcode.SetUnavailable)
 	b = append(b, byte(code), byte(r.Outcome))
 	cause := ""
@@ -238,8 +283,11 @@ func (r *Reply) Encode(b []byte, state *record.State, data []byte) []byte {
 		return b
 	}
 	b = message.AppendRevision(b, state.Revision)
-	b = append(b, byte(state.Flags()))
-	b = append(b, state.EncodedValue...)
+	flags := state.Flags()
+	b = append(append(b, byte(flags)), state.EncodedValue...)
+	if flags&revisioned.Versioned != 0 {
+		b = r.appendVersionFields(b, state, withHead)
+	}
 	b = wire.AppendInt(b, len(data))
 	if len(data) == 0 && !state.StartTime.IsZero() {
 		b = record.AppendStartTime(b, state.StartTime)
@@ -261,7 +309,11 @@ func decodeReply(payload []byte) Reply {
 	r.FirstListedToken = d.Uvarint()
 	if d.Bool() {
 		revision := message.ReadRevision(d)
-		r.Value = record.ReadValue(d, revision, revisioned.Flags(d.Byte()))
+		flags := revisioned.Flags(d.Byte())
+		r.Value = record.ReadValue(d, revision, flags)
+		if flags&revisioned.Versioned != 0 {
+			r.readVersionFields(d)
+		}
 		r.Value.Meta = bytes.Clone(r.Value.Meta)
 		r.Value.Data = append([]byte(nil), d.Bytes()...)
 		r.Value.StartTime = record.ReadStartTime(d)

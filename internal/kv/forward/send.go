@@ -19,7 +19,7 @@ const HeadBufferSize = 2048
 func Send(ctx context.Context, set *quorum.Set, holder int, request *Request) Reply {
 	call := startCall(ctx, set, holder, request, func(payload transport.Payload) *Reply { return new(decodeReply(payload.Bytes)) })
 	defer call.handle.Cancel() // The holder drops the disk reads that nobody awaits.
-	mayHedge := request.Kind == Read && request.SilentHolder == 0 && call.canFailOver
+	mayHedge := request.Kind == Read && request.SilentHolder == 0 && request.VersionID.IsZero() && call.canFailOver
 	if mayHedge {
 		set.Hedges.Credit(quorum.MessageCost)
 	}
@@ -47,7 +47,7 @@ func Relay(caller *transport.Request, set *quorum.Set, holder int, request Reque
 	encoded, err := call.wait(ctx, false)
 	if err != nil {
 		failure := convertFailure(ctx, err)
-		caller.Reply(failure.Encode(nil, nil, nil))
+		caller.Reply(failure.Encode(nil, nil, false, nil))
 		return
 	}
 	caller.ReplyOwned(encoded)

@@ -66,7 +66,14 @@ func (a *acquisition) countRequiredGrants() int {
 func (k *keyState) acquireLockFor(batch []*operation) (*heldLock, error) {
 	var minToken uint64
 	var isForced bool
+	var versioning protocol.Versioning
+	if local := k.holder.replicas.GetVersioning(k.key); local.Mode != protocol.VersioningOff {
+		versioning = local
+	}
 	for _, op := range batch {
+		if op.dependsOnVersioning() {
+			versioning = versioning.SelectNewer(op.Write.Versioning)
+		}
 		minToken = max(minToken, op.getMinToken())
 		isForced = isForced || op.IsForced
 	}
@@ -88,6 +95,7 @@ func (k *keyState) acquireLockFor(batch []*operation) (*heldLock, error) {
 	if err != nil {
 		return nil, wrapUnavailable(fmt.Errorf("lock key=%q: %w", k.key.Name, err))
 	}
+	held.versioning = versioning
 	if previous != nil && !held.isUndecided() && !held.needsRewrite && held.latest.Revision == previous.Revision {
 		k.setCurrent(held, previous)
 	}
@@ -201,7 +209,7 @@ func (a *acquisition) adoptRevision(held *heldLock, result quorum.Result) error 
 	case found.action == protocol.Undecided && !a.isRecovery:
 		return cmp.Or(a.checkWriteQuorum(), errNeedsRecovery)
 	case found.action == protocol.Rewrite:
-		held.latest = found.state
+		held.latest, held.recoveredBase = found.state, found.base
 		held.needsRewrite = true
 	case found.action == protocol.Use:
 		k.setCurrent(held, found.state)

@@ -1,10 +1,12 @@
 package holder
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
 
+	"skerry/internal/base/fair"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
@@ -20,9 +22,13 @@ func (k *keyState) runBatch(batch []*operation) {
 	// A holder that resumes from a pause must not take locks away for the writes in its socket buffers.
 	batch = slices.DeleteFunc(batch, k.refuseIfExpired)
 	batch = slices.DeleteFunc(batch, k.refuseIfFull)
+	batch = slices.DeleteFunc(batch, k.refuseIfOutdated)
 	held, _ := k.getCurrent()
 	isFresh := slices.ContainsFunc(batch, func(op *operation) bool { return op.needsNewLock(held) })
 	if isFresh && len(batch) == 1 && k.trySpeculativeWrite(batch[0]) {
+		return
+	}
+	if isFresh && k.leaveBundle(batch) {
 		return
 	}
 	if isFresh {
@@ -39,7 +45,13 @@ func (k *keyState) runBatch(batch []*operation) {
 	if len(batch) == 0 {
 		return
 	}
-	if next, appliedCount := k.applyWrites(held, batch); appliedCount > 0 {
+	if err := k.loadKeptVersions(held, batch); err != nil {
+		failOperations(batch, err)
+		return
+	}
+	next, appliedCount, evaluatedCount := k.applyWrites(held, batch)
+	k.requeue(batch[evaluatedCount:])
+	if batch = batch[:evaluatedCount]; appliedCount > 0 {
 		k.startCommit(held, next, batch, appliedCount)
 		return
 	}
@@ -50,16 +62,14 @@ func (k *keyState) runBatch(batch []*operation) {
 func (k *keyState) answerFromLatest(held *heldLock, batch []*operation, isFresh bool) {
 	mustRewrite := held.needsRewrite || slices.ContainsFunc(batch, func(op *operation) bool { return op.needsRewrite(held.latest) })
 	if mustRewrite && !held.latest.HasData() {
-		loaded, err := k.loadForRewrite(held, batch)
-		if err != nil {
+		if err := k.loadLatest(held, batch); err != nil {
 			failOperations(batch, err)
 			return
 		}
-		held.latest = loaded
 	}
 	switch {
 	case mustRewrite:
-		k.startCommit(held, k.newRewrite(held), batch, 0)
+		k.startCommit(held, k.newRewrite(held, batch), batch, 0)
 	case isFresh:
 		k.answerOperations(held, held.latest, batch)
 	default:
@@ -68,8 +78,11 @@ func (k *keyState) answerFromLatest(held *heldLock, batch []*operation, isFresh 
 }
 
 // newRewrite returns the next revision of a key that no write has changed.
-func (k *keyState) newRewrite(held *heldLock) *record.State {
+func (k *keyState) newRewrite(held *heldLock, batch []*operation) *record.State {
 	next := *held.latest
+	if slices.ContainsFunc(batch, func(op *operation) bool { return op.Kind == forward.Rewrite && op.VersionID == next.Version.ID }) {
+		next = *next.AddCurrentEntry(held.drawStamp)
+	}
 	if next.Revision.IsZero() {
 		next.MarkAsAbsence(held.importedAt)
 	}
@@ -103,6 +116,8 @@ func (k *keyState) answerWithoutRevision(held *heldLock, op *operation) bool {
 	case op.Kind == forward.Write && !op.Ticket.Authorizes(held.token):
 		k.reserveForWrite()
 		op.answer(k.newReply(held, errcode.TicketExpired), nil)
+	case op.dependsOnVersioning() && op.Write.Versioning.IsOutdatedBy(held.versioning):
+		op.fail(record.ErrVersioningOutdated)
 	case held.isUndecided() && !op.isBlindWrite():
 		held.isBroken.Store(true)
 		op.fail(errUndecidable)
@@ -115,23 +130,32 @@ func (k *keyState) answerWithoutRevision(held *heldLock, op *operation) bool {
 }
 
 // applyWrites evaluates the writes of batch in order, and returns the result of those whose conditions hold.
-func (k *keyState) applyWrites(held *heldLock, batch []*operation) (next *record.State, appliedCount int) {
+// It stops early if the head has no room for the entries of a further write.
+func (k *keyState) applyWrites(held *heldLock, batch []*operation) (next *record.State, appliedCount, evaluatedCount int) {
 	base := held.latest
 	if held.isUndecided() {
 		// The requests in the undecodable revision are unknown.
 		base = &record.State{Requests: protocol.RequestList{FirstToken: held.token}}
 	}
 	history := record.History{AbsenceToken: held.absenceToken, ImportedAt: time.UnixMilli(held.importedAt), IsUndecided: held.isUndecided()}
+	if base.Head != nil {
+		history.Base, history.Rows = k.findBase(held), &rowReader{key: k, ctx: fair.WithOwner(context.Background(), batch[0].getOwner())}
+	}
 	next = base
-	for _, op := range batch {
+	for index, op := range batch {
 		if op.Kind != forward.Write {
 			continue
 		}
+		if appliedCount > 0 && !hasRoomFor(op, next, history.Base) {
+			return next, appliedCount, index
+		}
 		k.consumeReservation()
 		var applied record.State
-		if applied, op.conditionErr = record.Apply(next, history, k.newChange(op)); op.conditionErr != nil {
+		if applied, op.result, op.conditionErr = record.Apply(next, history, k.newChange(held, op)); op.conditionErr != nil {
 			continue
 		}
+		held.dependsOnVersioning = held.dependsOnVersioning || op.dependsOnVersioning()
+		storeResult(applied.Head, op)
 		if appliedCount == 0 {
 			next = &record.State{Requests: k.holder.ended.listPending(base, batch, held.token)}
 		}
@@ -141,11 +165,11 @@ func (k *keyState) applyWrites(held *heldLock, batch []*operation) (next *record
 		history.HasAppliedWrite = true
 		appliedCount++
 	}
-	return next, appliedCount
+	return next, appliedCount, len(batch)
 }
 
-func (k *keyState) newChange(op *operation) record.Change {
-	change := record.Change{Write: op.Write, Predecessor: op.Predecessor, MinAge: op.MinAge, Now: k.set.Now()}
+func (k *keyState) newChange(held *heldLock, op *operation) record.Change {
+	change := record.Change{Write: op.Write, Predecessor: op.Predecessor, MinAge: op.MinAge, Now: k.set.Now(), Clock: k.set, DrawStamp: held.drawStamp}
 	if op.Write.ResetsScope {
 		change.ScopeMinToken = k.set.View.AllocateToken(k.set.Transport.Self())
 	}

@@ -60,14 +60,14 @@ func (c *bodyCache) storeData(recordKey record.Key, value *record.Value) {
 	}
 	var key []byte
 	offset := 0
-	for piece := range slices.Chunk(value.Data, bodyPieceSize) {
+	for piece := range slices.Chunk(value.JoinData(), bodyPieceSize) {
 		key = c.appendPieceKey(key[:0], recordKey, value, offset)
 		c.pieces.Set(key, piece)
 		offset += len(piece)
 	}
 }
 
-// findData returns the Data of value, or nil. It accepts a nil receiver.
+// findData returns the stored data of value, or nil. It accepts a nil receiver.
 func (c *bodyCache) findData(recordKey record.Key, value *record.Value) []byte {
 	if c == nil {
 		return nil
@@ -76,8 +76,9 @@ func (c *bodyCache) findData(recordKey record.Key, value *record.Value) []byte {
 	if !c.pieces.Has(key) {
 		return nil
 	}
-	data := make([]byte, 0, value.DataSize)
-	for len(data) < value.DataSize {
+	size := value.GetStoredSize()
+	data := make([]byte, 0, size)
+	for len(data) < size {
 		key = c.appendPieceKey(key[:0], recordKey, value, len(data))
 		var found bool
 		if data, found = c.pieces.HasGet(data, key); !found {

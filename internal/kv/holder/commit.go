@@ -25,6 +25,9 @@ import (
 // that names every disk tells them that no peer needs to copy the write.
 const maxMarkDelay = time.Second
 
+// A body above maxLocalBodySize probably belongs to a hot key, and its copies would saturate the holder's disk. A cold read restores it.
+const maxLocalBodySize = 128 << 10
+
 // commit writes one revision to all disks, answers its batch, and later marks the revision.
 type commit struct {
 	round        quorum.Round
@@ -42,10 +45,12 @@ type commit struct {
 	// These fields are valid only while the requests are being sent.
 	request   []byte
 	shards    [][]byte
-	localBody []byte // all data shards, if this server's disk stores them instead of its own
+	trailer   *message.TrailerEncoder // nil if the disks assume the right one
+	localBody []byte                  // all data shards, if this server's disk stores them instead of its own
 
-	markTimer atomic.Pointer[time.Timer] // set once the revision is current
-	isMarked  atomic.Bool
+	markTimer       atomic.Pointer[time.Timer] // set once the revision is current
+	isMarked        atomic.Bool
+	hasUnmarkedRows atomic.Bool
 }
 
 // startCommit writes next under the lock's token, and does not wait for the disks.
@@ -67,6 +72,10 @@ func (k *keyState) startCommit(held *heldLock, next *record.State, batch []*oper
 	if next.ModTime.IsZero() {
 		next.ModTime = k.set.Now()
 	}
+	var rows []record.Row
+	if next.Head != nil {
+		rows = next.TakeRows(k.key.Name, k.findBase(held))
+	}
 	held.latest = next
 	held.needsRewrite = false
 	held.contacted = k.set.AllPositions()
@@ -76,10 +85,10 @@ func (k *keyState) startCommit(held *heldLock, next *record.State, batch []*oper
 	k.mutex.Lock()
 	k.commits = append(k.commits, c)
 	k.mutex.Unlock()
-	c.sendWrites()
+	c.sendWrites(rows)
 }
 
-func (c *commit) sendWrites() {
+func (c *commit) sendWrites(rows []record.Row) {
 	k := c.key
 	dataShards := k.set.InlineDataShards()
 	request := message.WriteRequest{
@@ -92,19 +101,22 @@ func (c *commit) sendWrites() {
 	}
 	c.request = request.Append(buffer.Get(forward.HeadBufferSize)[:0])
 	defer buffer.Put(c.request)
-	if len(c.state.Data) > 0 {
+	c.hasUnmarkedRows.Store(len(rows) > 0)
+	c.trailer = c.newTrailer(rows, request.Scope != "")
+	defer c.trailer.Release()
+	if data := c.state.JoinData(); len(data) > 0 {
 		var backing []byte
-		c.shards, backing = k.holder.codec.Encode(c.state.Data, dataShards)
+		c.shards, backing = k.holder.codec.Encode(data, dataShards)
 		defer buffer.Put(backing)
-		if k.holder.replicas.KeepsBody(k.key) {
+		if c.state.DataSize <= maxLocalBodySize && k.holder.replicas.KeepsBody(k.key) {
 			c.localBody = backing[:dataShards*len(c.shards[0])]
 		}
 	}
-	c.round.Start(k.set, quorum.Plan{
+	c.startRound(quorum.Plan{
 		Class: transport.Small, Method: rpc.WriteRecord, Initial: k.set.DiskCount, Minimum: k.set.WriteQuorum(), OnReply: c.handleReply,
 		Fatal: errcode.NewerRevision, FailsOnSilence: !slices.ContainsFunc(c.batch, (*operation).isForced),
-	}, c, c.finish)
-	c.request, c.shards, c.localBody = nil, nil, nil
+	})
+	c.request, c.shards, c.localBody, c.trailer = nil, nil, nil, nil
 }
 
 func (c *commit) AppendRequest(b []byte, position, _ int) (head, tail []byte) {
@@ -114,7 +126,11 @@ func (c *commit) AppendRequest(b []byte, position, _ int) (head, tail []byte) {
 	} else if c.shards != nil {
 		tail = c.shards[position]
 	}
-	return message.AppendPayloadHead(append(b, c.request...), isBody, len(tail)), tail
+	head = message.AppendPayloadHead(append(b, c.request...), isBody, len(tail))
+	if c.trailer != nil {
+		return c.trailer.Append(append(head, tail...), position), nil
+	}
+	return head, tail
 }
 
 func (c *commit) ReadReply(int, *wire.Decoder) {}
@@ -145,6 +161,7 @@ func (c *commit) succeed() {
 		ended.resubmitDeferred()
 	}
 	k.chargeCache(c.state)
+	k.scheduleFlush(c.state)
 	if unmarked != nil {
 		unmarked.sendMark() // bounds the revisions that a disk keeps of a busy key
 	}
@@ -201,6 +218,8 @@ func (c *commit) fail(cause error) {
 		switch {
 		case isCause && isApplied && quorum.CountCauses(cause, errcode.DiskFull) > k.set.ParityCount:
 			reply.Err = record.ErrFull // The outcome is unknown, so the client does not get this error.
+		case op.dependsOnVersioning() && quorum.CountCauses(cause, errcode.VersioningOutdated) > 0:
+			reply.Err = record.ErrVersioningOutdated
 		case isCause && quorum.CountCauses(cause, errcode.ScopeClosed) > 0:
 			reply.Err = record.ErrScopeClosed // The caller reads the bucket, and opens the scope again if it exists.
 		}
@@ -223,18 +242,27 @@ func (c *commit) handleReply(position int, err error) {
 		c.key.set.Health[position].RecordFull() // Its report may be on the way.
 	}
 	if err == nil && c.isMarked.Load() {
-		c.notifyMark(diskset.MaskOf(position)) // the first mark may have overtaken the write
+		c.notifyMark(diskset.MaskOf(position), message.MarksRevision) // the first mark may have overtaken the write
 	} else {
 		c.markIfComplete()
 	}
+	if c.takeRowMark() {
+		c.notifyMark(c.key.set.AllPositions(), message.MarksOnlyRows)
+	}
+}
+
+func (c *commit) hasAllReplies() bool {
+	_, outstanding := c.round.GetProgress()
+	return outstanding == 0 || outstanding&c.key.set.ResponsivePositions() == 0
+}
+
+// takeRowMark reports true once, when the disks that have the rows of c are known.
+func (c *commit) takeRowMark() bool {
+	return c.hasUnmarkedRows.Load() && c.hasAllReplies() && c.hasUnmarkedRows.Swap(false)
 }
 
 func (c *commit) markIfComplete() {
-	if c.markTimer.Load() == nil {
-		return
-	}
-	_, outstanding := c.round.GetProgress()
-	if outstanding == 0 || outstanding&c.key.set.ResponsivePositions() == 0 {
+	if c.markTimer.Load() != nil && c.hasAllReplies() {
 		c.sendMark()
 	}
 }
@@ -243,7 +271,11 @@ func (c *commit) sendMark() {
 	if c.isMarked.Swap(true) {
 		return
 	}
-	c.notifyMark(c.key.set.AllPositions())
+	subject := message.MarksRevision
+	if c.takeRowMark() {
+		subject = message.MarksRevisionAndRows
+	}
+	c.notifyMark(c.key.set.AllPositions(), subject)
 	c.key.mutex.Lock()
 	defer c.key.mutex.Unlock()
 	c.markTimer.Load().Stop()
@@ -252,9 +284,9 @@ func (c *commit) sendMark() {
 	}
 }
 
-func (c *commit) notifyMark(targets diskset.Mask) {
+func (c *commit) notifyMark(targets diskset.Mask, subject message.MarkSubject) {
 	set := c.key.set
-	mark := message.MarkRequest{Key: c.key.key.Name, Revision: c.state.Revision}
+	mark := message.MarkRequest{Subject: subject, Key: c.key.key.Name, Revision: c.state.Revision}
 	mark.Acknowledged, _ = c.round.GetProgress()
 	encoded := mark.Append(set.AppendPrefix(buffer.Get(forward.HeadBufferSize)[:0]))
 	set.Notify(targets, rpc.MarkRecord, encoded, false)

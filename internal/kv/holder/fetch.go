@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/zeebo/xxh3"
+
 	"skerry/internal/base/fair"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
@@ -20,13 +22,16 @@ import (
 // decodeCandidate returns the state of revision, with its Data if enough shards are present.
 func (h *Holder) decodeCandidate(set *quorum.Set, revision *message.Candidate) (*record.State, error) {
 	state, err := record.DecodeState(revision.Record)
-	if err != nil || state.DataSize == 0 || !revision.HasData() {
+	if err != nil || state.GetStoredSize() == 0 || !revision.HasData() {
 		return state, err
 	}
 	if revision.Shards == nil {
 		return nil, fmt.Errorf("revision=%v has dataSize=%d but no shards", revision.Revision, state.DataSize)
 	}
-	state.Data, err = h.codec.Decode(revision.Shards[:set.DiskCount], int(revision.DataShards), state.DataSize)
+	stored, err := h.codec.Decode(revision.Shards[:set.DiskCount], int(revision.DataShards), state.GetStoredSize())
+	if err == nil {
+		state.SetStoredData(stored)
+	}
 	return state, err
 }
 
@@ -64,6 +69,8 @@ func (h *Holder) fetchRevision(ctx context.Context, key record.Key, revision rev
 	plan.Minimum = 1
 	plan.Owner = fair.GetOwner(ctx)
 	plan.ReadsShards = true
+	// While this server's disk is being replaced, its successors alone would otherwise seek for all of its keys.
+	plan.Rotation = int(uint16(xxh3.HashString(key.Name)))
 	defer context.AfterFunc(ctx, func() { f.round.Abort(ctx.Err()) })()
 	err := f.round.Run(set, plan, f).Err
 	defer f.candidates.ReleaseShards()

@@ -4,6 +4,7 @@ package holder
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -17,13 +18,14 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/recordname"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/message"
-	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
+	"skerry/internal/storage/bodycache"
 )
 
 const (
@@ -39,26 +41,29 @@ type Holder struct {
 	sets     *quorum.Sets
 	codec    *erasure.Codec
 	clock    *stall.Monitor
+	rows     RowIndex
 
 	partitionLocks growing.Array[partitionLock] // by set
 	keys           *lru.Cache[record.Key, *keyState]
-	bodies         *bodyCache // nil if the cache is small
+	bodies         *bodyCache       // nil if the cache is small
+	flashBodies    *bodycache.Cache // nil without flash
 	loads          *combine.Group[loadKey, loadResult]
 	ended          endedWrites
 	workers        worker.Pool
 	isDraining     atomic.Bool
 	counters       counters
-	latency        struct{ grant, export, unlocked, validate, body, shards, healShards quorum.LatencyEstimator }
+	latency        struct{ grant, export, unlocked, validate, body, shards, rowShards, healShards quorum.LatencyEstimator }
 }
 
 // New registers the holder's methods on t. cacheBytes bounds its cached locks and data.
-func New(t *transport.Transport, locks *lock.Manager, replicas *replica.Registry, cacheBytes int64) *Holder {
+func New(t *transport.Transport, locks *lock.Manager, replicas *replica.Registry, rows RowIndex, cacheBytes int64, flashBodies *bodycache.Cache) *Holder {
 	sets := replicas.Sets()
 	keyCacheBytes, bodies := divideCache(cacheBytes)
 	h := &Holder{
 		locks:    locks,
 		replicas: replicas,
 		sets:     sets,
+		rows:     rows,
 		codec:    erasure.NewCodec(sets.Get(0).DiskCount),
 		clock:    t.Clock().Stalls(),
 		keys:     lru.New[record.Key](keyCacheBytes, (*keyState).evict),
@@ -66,13 +71,20 @@ func New(t *transport.Transport, locks *lock.Manager, replicas *replica.Registry
 		loads:    combine.NewGroup[loadKey, loadResult](1, maxSharedLoadDelay),
 		ended:    endedWrites{oldestPending: map[uint64]uint64{}},
 	}
-	t.Handle(rpc.Forward, h.handleForward)
+	h.flashBodies = flashBodies
+	t.Handle(rpc.OfferBody, h.handleOfferBody)
+	t.Handle(rpc.Forward, func(caller *transport.Request) { h.routeForward(caller, (*keyState).submit) })
+	t.Handle(rpc.ForwardBundle, h.handleForwardBundle)
 	t.Handle(rpc.RevokeLock, h.handleRevoke)
 	return h
 }
 
-func (h *Holder) handleForward(caller *transport.Request) {
+// routeForward passes the request of caller to submit, unless it is refused, relayed or needs no lock.
+func (h *Holder) routeForward(caller *transport.Request, submit func(*keyState, *operation)) {
 	request, err := forward.DecodeRequest(caller.Payload.Bytes, h.sets)
+	if err == nil && recordname.IsRow(request.Key.Name) {
+		err = fmt.Errorf("key=%q is a row, which has no lock: %w", request.Key.Name, errcode.Malformed)
+	}
 	if err != nil {
 		caller.Fail(err)
 		return
@@ -91,20 +103,18 @@ func (h *Holder) handleForward(caller *transport.Request) {
 		h.workers.Go(func() { h.serveUnlockedRead(set, op) })
 		return
 	}
-	if op.RelayTargets != 0 {
-		// The preferred holder may respond to this server although not to the
-		// gateway. Two holders would revoke each other's lock.
-		preferred := protocol.SelectHolder(protocol.HashKey(set.Index, op.Key.Name), set.ResponsivePositions())
-		if preferred != set.Position && op.RelayTargets.Has(preferred) {
-			h.workers.Go(func() { forward.Relay(caller, set, preferred, op.Request) })
-			return
-		}
+	if target, found := forward.FindRelayTarget(set, &op.Request); found {
+		h.workers.Go(func() { forward.Relay(caller, set, target, op.Request) })
+		return
 	}
-	k, found := h.keys.Get(op.Key)
-	if !found {
-		k = h.keys.GetOrSet(op.Key, newKeyState(h, set, op.Key), keyOverheadBytes)
+	submit(h.getKeyState(set, op.Key), op)
+}
+
+func (h *Holder) getKeyState(set *quorum.Set, key record.Key) *keyState {
+	if k, found := h.keys.Get(key); found {
+		return k
 	}
-	k.submit(op)
+	return h.keys.GetOrSet(key, newKeyState(h, set, key), keyOverheadBytes)
 }
 
 // handleRevoke needs no timer for a reservation, because disks repeat a revocation.

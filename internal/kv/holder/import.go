@@ -104,6 +104,11 @@ func (a *acquisition) importRevision(held *heldLock, local finding) (finding, er
 	if found.chosen != nil && !found.chosen.IsMarked() && found.state.Exists && e.hasClosedScope {
 		return finding{}, record.ErrScopeClosed
 	}
+	if found.base != nil {
+		// A recovery of the import would not find that base, and so could not send its rows again.
+		found.state.RestoreEntries(found.base)
+		found.base = nil
+	}
 	if found.action == protocol.Use {
 		found.action = local.action // a revision that the destination's recovery skipped must be superseded
 	}

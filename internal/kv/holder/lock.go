@@ -12,6 +12,7 @@ import (
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/lock"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 )
 
@@ -31,12 +32,19 @@ type heldLock struct {
 	grantors     diskset.Mask
 	lossCount    uint64 // lock.Manager.LossCount before the request
 	acquiredAt   time.Time
-	hasLocalBody bool        // this server's disk probably has the whole Data of the revision that the lock found
-	isBroken     atomic.Bool // a round under this lock has failed
+	hasLocalBody bool // this server's disk probably has the whole Data of the revision that the lock found
+	// versioning is the only state under which the lock applies writes. It was known before the lock was requested.
+	versioning protocol.Versioning
+	isBroken   atomic.Bool // a round under this lock has failed
 
 	// These fields belong to the key's worker.
-	contacted diskset.Mask // disks that may have an entry for the lock
-	sequence  uint64
+	contacted  diskset.Mask // disks that may have an entry for the lock
+	sequence   uint64
+	stampCount uint64
+	// dependsOnVersioning is set from the first write that does. A later revision contains that write.
+	dependsOnVersioning bool
+	// recoveredBase is nil, or the committed head below the unmarked one that the lock found.
+	recoveredBase *record.State
 	// baseReaders is not empty while latest is a guess, which the next commit asks these disks to confirm.
 	baseReaders diskset.Mask
 	// latest is the revision on which the next write builds. It is nil if recovery could not decide.
@@ -80,6 +88,7 @@ func (k *keyState) setCurrent(held *heldLock, current *record.State) {
 	k.chargeCache(current)
 }
 
+// chargeCache omits the entries of a head, which leave it within a second. They must not evict their own busy key.
 func (k *keyState) chargeCache(current *record.State) {
 	k.holder.keys.SetCost(k.key, int64(len(k.key.Name)+len(current.Data)+2*len(current.Meta))+keyOverheadBytes)
 }

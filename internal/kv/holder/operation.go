@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/base/fair"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/forward"
@@ -15,8 +16,9 @@ import (
 // operation is a forwarded request at its holder.
 type operation struct {
 	forward.Request
-	caller       *transport.Request
-	conditionErr error // of a write, from its latest evaluation
+	caller       *transport.Request // nil for a flush that the holder has started
+	result       record.Result      // of a write that has applied
+	conditionErr error              // of a write, from its latest evaluation
 }
 
 // fail refuses an operation that has had no effect.
@@ -33,11 +35,14 @@ func wrapUnavailable(cause error) error { return fmt.Errorf("%w: %w", record.Err
 
 // answer replies with state, if it is not nil.
 func (op *operation) answer(reply forward.Reply, state *record.State) {
+	if op.caller == nil {
+		return
+	}
 	var data []byte
 	if state != nil && op.needsData(state) {
 		data = state.Data
 	}
-	head := reply.Encode(buffer.Get(forward.HeadBufferSize)[:0], state, data)
+	head := reply.Encode(buffer.Get(forward.HeadBufferSize)[:0], state, op.WithHead, data)
 	op.caller.Reply(head, data)
 	buffer.Put(head)
 }
@@ -48,7 +53,18 @@ func (op *operation) needsData(state *record.State) bool {
 
 func (op *operation) isForced() bool { return op.IsForced }
 
-func (op *operation) isDeletion() bool { return op.Kind == forward.Write && op.Write.Delete }
+func (op *operation) getOwner() (owner fair.Owner) {
+	if op.caller != nil {
+		owner = op.caller.Owner
+	}
+	return owner
+}
+
+func (op *operation) isDeletion() bool { return op.Kind == forward.Write && op.Write.MayDeleteRecord() }
+
+func (op *operation) dependsOnVersioning() bool {
+	return op.Kind == forward.Write && op.Write.DependsOnVersioning() && op.Key.Scope() != ""
+}
 
 func (op *operation) needsFreeSpace() bool {
 	return op.Kind == forward.Write && !op.Write.MayUseReserve(op.Key)
@@ -56,7 +72,10 @@ func (op *operation) needsFreeSpace() bool {
 
 // isBlindWrite reports whether op replaces whatever revision its key has.
 func (op *operation) isBlindWrite() bool {
-	return op.Kind == forward.Write && op.Write.Condition == record.Condition{} && op.Predecessor == nil
+	if op.Kind != forward.Write || op.Write.Versioning.Mode != protocol.VersioningOff || len(op.Write.Removals) > 0 {
+		return false
+	}
+	return op.Write.Condition == record.Condition{} && op.Predecessor == nil
 }
 
 // evaluateAsRead reports whether current, once validated, answers op.
@@ -88,6 +107,9 @@ func (op *operation) needsNewLock(held *heldLock) bool {
 	case op.Kind == forward.Write && op.Write.ResetsScope:
 		// The replies of a majority reveal every token under which the scope's keys were written.
 		return true
+	case op.dependsOnVersioning() && held.versioning.IsOutdatedBy(op.Write.Versioning):
+		// The token of a later lock is above that of every speculative write that enough disks can have accepted.
+		return true
 	}
 	// Further disks may have returned since a recovery could not decide.
 	return held.isUndecided() && op.Kind != forward.Prepare && !op.isBlindWrite()
@@ -95,6 +117,9 @@ func (op *operation) needsNewLock(held *heldLock) bool {
 
 // needsRewrite reports whether op needs a newer revision than latest.
 func (op *operation) needsRewrite(latest *record.State) bool {
+	if op.Kind == forward.Flush {
+		return len(latest.Head.GetEntries()) > 0
+	}
 	return op.Kind == forward.Rewrite || op.Kind == forward.Resolve && latest.Revision.Token <= op.Ticket.MaxToken
 }
 
@@ -107,9 +132,12 @@ func (k *keyState) newReply(held *heldLock, err error) forward.Reply {
 // answerOperations answers batch from a committed revision that was the newest at some time after they arrived.
 func (k *keyState) answerOperations(held *heldLock, state *record.State, batch []*operation) {
 	for _, op := range batch {
-		if op.needsData(state) && !state.HasData() {
+		switch {
+		case op.Kind == forward.Read && !op.VersionID.IsZero():
+			k.answerVersionRead(held, state, op)
+		case op.needsData(state) && !state.HasData():
 			k.holder.workers.Go(func() { k.loadAndAnswer(held, state, op) })
-		} else {
+		default:
 			k.answerOperation(held, state, op)
 		}
 	}
@@ -121,20 +149,26 @@ func (k *keyState) answerOperation(held *heldLock, state *record.State, op *oper
 	switch {
 	case op.Kind == forward.Resolve:
 		reply.Outcome = protocol.ResolveOutcome(op.Identity.RequestID, op.Ticket, state.Revision, state.Requests)
+		reply.Result = state.Head.FindResult(op.Identity.RequestID)
 	case op.Kind == forward.Write && op.conditionErr != nil:
-		reply.Err = op.conditionErr
+		reply.Err, reply.Result.Outcomes = op.conditionErr, op.result.Outcomes
 		isOverwritten := errors.Is(reply.Err, record.ErrPreconditionFailed) && state.Overwritten.Contains(op.Write.Condition.IfRevision)
-		if isOverwritten {
+		// The write would have added a version, which no overwrite could have replaced.
+		if isOverwritten && op.Write.Versioning.Mode != protocol.VersioningEnabled {
 			reply.Err = errcode.RevisionOverwritten
 		}
 	case op.Kind == forward.Write:
-		reply.Outcome = protocol.Applied
+		reply.Outcome, reply.Result = protocol.Applied, op.result
 	case !state.Exists:
 		reply.Err = record.ErrNotFound
 	}
+	isBodyRead := op.Kind == forward.Read && op.needsData(state)
 	if op.hasLostUpdate() {
 		k.answerConflict(op, reply, state)
 	} else {
 		op.answer(reply, state)
+	}
+	if isBodyRead {
+		k.countBodyRead(state)
 	}
 }

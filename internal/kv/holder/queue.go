@@ -3,6 +3,7 @@ package holder
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -33,14 +34,18 @@ type keyState struct {
 	holder *Holder
 	set    *quorum.Set
 	key    record.Key
+	// wasRead is set once the key's body has been read, and isOffered once its substitute holder was sent it.
+	wasRead, isOffered atomic.Bool
 
 	mutex       sync.Mutex
 	lock        *heldLock // changed by the worker, or while there is none
 	acquisition *acquisition
 	queue       []*operation
 	hasWorker   bool
+	bundle      *writeBundle // set while its goroutine is the worker
 	waitCount   uint64
 	recentWaits decay.Counter
+	flushTimer  *time.Timer   // nil until a committed head has entries
 	conflicts   *rate.Limiter // nil until an If-Match fails
 
 	commits     []*commit // in flight under lock, oldest first
@@ -103,6 +108,16 @@ func (k *keyState) tryEnqueue(op *operation) bool {
 	return true
 }
 
+// requeue returns the operations that a batch has had no room for to the front of the queue. Its caller is the worker.
+func (k *keyState) requeue(operations []*operation) {
+	if len(operations) == 0 {
+		return
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.queue = slices.Concat(operations, k.queue)
+}
+
 func (k *keyState) isIdleLocked() bool { return !k.hasWorker && len(k.commits) == 0 }
 
 func (k *keyState) startWorkerLocked() {
@@ -128,7 +143,7 @@ func (k *keyState) runWorker() {
 
 func (k *keyState) mayStartCommitLocked() bool {
 	count := len(k.commits)
-	return count < maxCommitsInFlight || count < maxRotatingCommitsInFlight && k.hasRotatingDisk()
+	return (count < maxCommitsInFlight || count < maxRotatingCommitsInFlight && k.hasRotatingDisk()) && !k.repeatsTooMuchLocked()
 }
 
 // hasRotatingDisk reports whether this server's disk of the key's set is a hard disk.

@@ -4,6 +4,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format/diskset"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -27,6 +28,8 @@ type finding struct {
 	state *record.State
 	// chosen is the candidate of state, or nil for a key without a revision.
 	chosen *message.Candidate
+	// base is nil unless the commit of chosen, which is unmarked, has carried rows. Those are lost with it unless they are sent again.
+	base *record.State
 }
 
 func (f finding) hasNoRevision() bool { return f.action != protocol.Undecided && f.chosen == nil }
@@ -54,7 +57,11 @@ func (r *revisionReports) chooseRevision(candidates message.Candidates, accepted
 		reports = append(reports, candidate.Report())
 	}
 	if r.isRecovery {
-		return protocol.RecoverRevision(r.set.Geometry, reports, accepted, r.scopeMinToken)
+		choice := protocol.RecoverRevision(r.set.Geometry, reports, accepted, r.scopeMinToken)
+		if base, needsBase := findBase(candidates, choice); needsBase && (base == nil || !base.HasData()) {
+			return protocol.Choice{Action: protocol.Undecided}
+		}
+		return choice
 	}
 	return protocol.ChooseRevision(reports)
 }
@@ -81,5 +88,31 @@ func (r *revisionReports) conclude(h *Holder, result quorum.Result, absenceToken
 	if err == nil && !chosen.IsMarked() && protocol.IsSpeculative(chosen.Revision) {
 		err = recoverSpeculativeState(state, candidates[choice.Index+1:], absenceToken)
 	}
-	return finding{action: choice.Action, state: state, chosen: chosen}, err
+	found := finding{action: choice.Action, state: state, chosen: chosen}
+	if base, needsBase := findBase(candidates, choice); needsBase && err == nil {
+		found.base, err = h.decodeCandidate(r.set, base)
+	}
+	return found, err
+}
+
+// findBase returns the newest revision below choice that is known to be committed, or nil. The
+// mark of a later revision than the head's own base may have pruned that.
+func findBase(candidates message.Candidates, choice protocol.Choice) (base *message.Candidate, needsBase bool) {
+	if choice.Action != protocol.Rewrite || choice.Index == protocol.NoRevision {
+		return nil, false
+	}
+	chosen := candidates[choice.Index]
+	if chosen.IsMarked() || chosen.Flags&revisioned.Versioned == 0 {
+		return nil, false
+	}
+	value, err := record.ParseValue(chosen.Record)
+	if err != nil || value.Head.BaseRevision.IsZero() {
+		return nil, false // The caller reports the error when it decodes the choice.
+	}
+	for _, older := range candidates[choice.Index+1:] {
+		if order := older.Revision.Compare(value.Head.BaseRevision); order == 0 || order > 0 && older.IsMarked() {
+			return older, true
+		}
+	}
+	return nil, true
 }

@@ -30,7 +30,7 @@ func (k *keyState) trySpeculativeWrite(op *operation) bool {
 	k.holder.counters.heldLocks.Add(1)
 	k.holder.counters.speculativeWrites.Add(1)
 	batch := []*operation{op}
-	next, appliedCount := k.applyWrites(held, batch)
+	next, appliedCount, _ := k.applyWrites(held, batch)
 	k.startCommit(held, next, batch, appliedCount)
 	return true
 }
@@ -81,7 +81,7 @@ func (k *keyState) newSpeculativeLock(op *operation) *heldLock {
 	}
 	return &heldLock{
 		token: token, purgeEpoch: purgeFloor, grantors: grantors, lossCount: k.holder.locks.LossCount(), acquiredAt: time.Now(),
-		absenceToken: absenceToken, dataSet: k.set.Index, latest: base, baseReaders: baseReaders,
+		absenceToken: absenceToken, dataSet: k.set.Index, latest: base, baseReaders: baseReaders, versioning: op.Write.Versioning,
 	}
 }
 

@@ -63,6 +63,9 @@ func (h *Holder) readUnlocked(set *quorum.Set, op *operation) (*record.State, er
 	if found.state.HasData() || !op.needsData(found.state) {
 		return found.state, nil
 	}
+	if loaded := h.findCachedBody(op.Key, found.state); loaded != nil {
+		return loaded, nil
+	}
 	return h.fetchRevision(op.caller.Context(), op.Key, found.state.Revision, quorum.Plan{
 		Class: transport.Small, Excluded: op.SilentHolder, Initial: set.InlineDataShards(), Latency: &h.latency.shards,
 	})

@@ -118,8 +118,20 @@ func ReadWriteRequest(d *wire.Decoder) (r WriteRequest) {
 	return r
 }
 
+// MarkSubject selects what a MarkRequest is about.
+type MarkSubject uint8
+
+// A later revision supersedes one that a disk has missed, but not its rows. So a mark is about them only once the disks have replied.
+const (
+	MarksRevision MarkSubject = iota
+	MarksRevisionAndRows
+	// MarksOnlyRows does not say that the revision is committed.
+	MarksOnlyRows
+)
+
 // MarkRequest announces that a revision is committed.
 type MarkRequest struct {
+	Subject      MarkSubject
 	Key          string
 	Revision     revisioned.Revision
 	Acknowledged diskset.Mask // disks known to hold the revision durably
@@ -127,12 +139,20 @@ type MarkRequest struct {
 
 // Append appends the encoding of r to b.
 func (r MarkRequest) Append(b []byte) []byte {
-	return r.Acknowledged.Append(AppendRevision(wire.AppendString(b, r.Key), r.Revision))
+	b = r.Acknowledged.Append(AppendRevision(wire.AppendString(b, r.Key), r.Revision))
+	if r.Subject != MarksRevision {
+		b = append(b, byte(r.Subject))
+	}
+	return b
 }
 
 // ReadMarkRequest decodes a value written by MarkRequest.Append.
 func ReadMarkRequest(d *wire.Decoder) MarkRequest {
-	return MarkRequest{Key: d.Text(), Revision: ReadRevision(d), Acknowledged: diskset.ReadMask(d)}
+	r := MarkRequest{Key: d.Text(), Revision: ReadRevision(d), Acknowledged: diskset.ReadMask(d)}
+	if d.Len() > 0 {
+		r.Subject = MarkSubject(d.Int(int(MarksOnlyRows)))
+	}
+	return r
 }
 
 // ValidateRequest asks whether a holder's cached revision is still the newest.

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/format/revisioned"
 )
 
 // MaxScanKeyCount bounds a reply that is mostly tombstones.
@@ -20,6 +21,8 @@ type ScanRequest struct {
 	IsListing bool
 	// MoveNumber, unless it is 0, restricts a listing to the keys that this move exports.
 	MoveNumber uint64
+	// OmitsDeleteMarkers makes a listing treat a committed record with revisioned.DeleteMarker like a tombstone.
+	OmitsDeleteMarkers bool
 }
 
 // Append appends the encoding of r to b.
@@ -27,15 +30,23 @@ func (r *ScanRequest) Append(b []byte) []byte {
 	b = wire.AppendString(wire.AppendString(wire.AppendString(b, r.Prefix), r.StartAt), r.Delimiter)
 	b = wire.AppendInt(b, min(r.LiveKeyLimit, MaxScanKeyCount))
 	b = wire.AppendBool(b, r.IsListing)
-	return wire.AppendUvarint(b, r.MoveNumber)
+	return wire.AppendBool(wire.AppendUvarint(b, r.MoveNumber), r.OmitsDeleteMarkers)
 }
 
 // ReadScanRequest decodes a value written by ScanRequest.Append.
 func ReadScanRequest(d *wire.Decoder) ScanRequest {
 	return ScanRequest{
 		Prefix: d.Text(), StartAt: d.Text(), Delimiter: d.Text(), LiveKeyLimit: d.Int(MaxScanKeyCount), IsListing: d.Bool(),
-		MoveNumber: d.Uvarint(),
+		MoveNumber: d.Uvarint(), OmitsDeleteMarkers: d.Len() > 0 && d.Bool(),
 	}
+}
+
+// GetAbsenceFlags returns the flags of which each keeps a record from being listed.
+func (r *ScanRequest) GetAbsenceFlags() revisioned.Flags {
+	if r.OmitsDeleteMarkers {
+		return revisioned.Tombstone | revisioned.DeleteMarker
+	}
+	return revisioned.Tombstone
 }
 
 // FindCommonPrefix returns key up to and including the first Delimiter behind Prefix.

@@ -9,7 +9,8 @@ import (
 type Scope struct {
 	IsKnown, IsOpen bool
 	// MinToken is above the token of every write to an earlier bucket of the same name.
-	MinToken uint64
+	MinToken   uint64
+	Versioning Versioning
 }
 
 // CheckScope returns the reason, if any, for which a disk refuses a live revision with token in scope.

@@ -13,7 +13,6 @@ import (
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/recordname"
 	"skerry/internal/format/revisioned"
-	"skerry/internal/kv/message"
 	"skerry/internal/kv/purge"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/voter"
@@ -23,7 +22,7 @@ import (
 
 type unlimitedPacer struct{}
 
-func (unlimitedPacer) AdmitScan(context.Context) int { return message.MaxScanKeyCount }
+func (unlimitedPacer) RunStep(_ context.Context, work func()) { work() }
 
 // interceptedWrites calls beforePut between the voter's checks of a write and its storage.
 type interceptedWrites struct {

@@ -13,10 +13,10 @@ import (
 	"skerry/internal/storage/disk"
 )
 
-// Pacer limits the rate of a drop.
+// Pacer limits the cost of the scans of purges and drops.
 type Pacer interface {
-	// AdmitScan waits until a page of keys may be scanned, and returns its size.
-	AdmitScan(ctx context.Context) (keyCount int)
+	// RunStep calls work, and then pauses in proportion to its cost.
+	RunStep(ctx context.Context, work func())
 }
 
 // Purger removes records for one incarnation of a disk. Its methods require a voting disk,

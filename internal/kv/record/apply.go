@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/protocol"
 )
 
@@ -19,8 +20,12 @@ type Change struct {
 	MinAge *time.Duration
 	// Now is the time of the key's set.
 	Now time.Time
+	// Clock is read only for a retention.
+	Clock SetClock
 	// ScopeMinToken is a new token if the write ResetsScope.
 	ScopeMinToken uint64
+	// DrawStamp returns a Version.Stamp above all that the key has had.
+	DrawStamp func() revisioned.Revision
 }
 
 // History is what a key's lock has shown about the state to which a Change applies.
@@ -33,22 +38,30 @@ type History struct {
 	IsUndecided bool
 	// HasAppliedWrite means that the state is a result of Apply, and has no revision yet.
 	HasAppliedWrite bool
+	// Base is nil, or the committed head whose entries the state may lack. Rows has all other versions.
+	Base *State
+	Rows RowReader
 }
 
 // Apply returns the state of a key after change, or the error of a condition that previous does not meet. It modifies no argument
-// and reads no clock. The result has neither a revision nor a request list, which belong to the commit.
-func Apply(previous *State, history History, change Change) (State, error) {
+// and reads no clock but that of change. The result has neither a revision nor a request list, which belong to the commit.
+//
+// If some removals are refused, none applies: the error is ErrProtected, and the Result says which they are.
+func Apply(previous *State, history History, change Change) (State, Result, error) {
+	if err := change.CheckObjectLock(); err != nil {
+		return State{}, Result{}, err
+	}
+	if change.isVersioned(previous, history) {
+		return applyToVersions(previous, history, change)
+	}
 	if err := change.checkConditions(previous, history); err != nil {
-		return State{}, err
+		return State{}, Result{}, err
 	}
-	next := State{Exists: !change.Delete, ScopeMinToken: previous.ScopeMinToken}
-	if !change.Delete {
-		next.Value = Value{ETag: change.ETag, Meta: change.Meta, HasExtents: change.HasExtents, Data: change.Data, DataSize: len(change.Data)}
+	result, err := change.checkUnversionedTarget(previous)
+	if err != nil {
+		return State{}, Result{}, err
 	}
-	next.ModTime = previous.ModTime
-	if !change.KeepModTime || !previous.Exists {
-		next.ModTime = ChooseModTime(previous.ModTime, change.Now)
-	}
+	next := State{Value: change.newValue(previous), Exists: !change.MayDeleteRecord(), ScopeMinToken: previous.ScopeMinToken}
 	next.StartTime = change.chooseStartTime(previous, history)
 	if change.isOverwrite() {
 		next.Overwritten = previous.Overwritten.Extend(previous.Revision)
@@ -56,7 +69,19 @@ func Apply(previous *State, history History, change Change) (State, error) {
 	if change.ResetsScope {
 		next.ScopeMinToken = change.ScopeMinToken
 	}
-	return next, nil
+	return next, result, nil
+}
+
+// newValue returns what c stores in place of previous.
+func (c *Change) newValue(previous *State) (value Value) {
+	if !c.Delete {
+		value = Value{ETag: c.ETag, Meta: c.Meta, HasExtents: c.HasExtents, Data: c.Data, DataSize: len(c.Data)}
+	}
+	value.ModTime = previous.ModTime
+	if !c.KeepModTime || !previous.Exists {
+		value.ModTime = ChooseModTime(previous.ModTime, c.Now)
+	}
+	return value
 }
 
 func (c *Change) checkConditions(previous *State, history History) error {
@@ -72,7 +97,7 @@ func (c *Change) checkConditions(previous *State, history History) error {
 
 // isOverwrite reports whether a change of the previous revision's metadata would affect neither the decision nor the result of c.
 func (c *Change) isOverwrite() bool {
-	return c.Condition.IfRevision.IsZero() && c.Predecessor == nil && !c.KeepModTime
+	return c.Condition.IfRevision.IsZero() && c.Predecessor == nil && !c.KeepModTime && len(c.Removals) == 0
 }
 
 // chooseStartTime returns the Value.StartTime after c has replaced previous.

@@ -32,7 +32,7 @@ func TestApplyChecksEachCondition(t *testing.T) {
 		"deleted predecessor":     {previous: absent, history: History{AbsenceToken: 9}, predecessor: current, expected: errcode.PredecessorReplaced},
 		"absence, then new write": {history: History{HasAppliedWrite: true}, predecessor: &protocol.Predecessor{Token: 5}, expected: errcode.PredecessorReplaced},
 	} {
-		_, err := Apply(&test.previous, test.history, Change{Write: &test.write, Predecessor: test.predecessor})
+		_, _, err := Apply(&test.previous, test.history, Change{Write: &test.write, Predecessor: test.predecessor})
 		require.ErrorIs(t, err, test.expected, name)
 	}
 }
@@ -50,7 +50,7 @@ func TestApplyKeepsItsInputAndNeverLowersTheTimes(t *testing.T) {
 				change.MinAge = new(time.Duration(random.Int64N(int64(time.Hour))))
 			}
 			previous := state
-			next, err := Apply(&state, History{}, change)
+			next, _, err := Apply(&state, History{}, change)
 			require.NoError(t, err)
 			require.Equal(t, previous, state, "seed=%d", seed)
 			require.Equal(t, !write.Delete, next.Exists && next.ETag == write.ETag, "seed=%d", seed)

@@ -20,6 +20,7 @@ const (
 // State is a revision of a key, which may be a tombstone. It is immutable once shared.
 type State struct {
 	Value
+	// Exists is false for a delete marker too.
 	Exists   bool
 	Requests protocol.RequestList
 	// ScopeMinToken is the protocol.Scope.MinToken of a scope record.
@@ -37,14 +38,11 @@ func NewAbsentState(absenceToken uint64) *State {
 	return &State{Requests: protocol.RequestList{FirstToken: absenceToken}}
 }
 
-// HasData reports whether Data is loaded.
-func (s *State) HasData() bool { return len(s.Data) == s.DataSize }
-
 // Encode returns the stored form of s, the state of the key name, and sets EncodedValue.
 func (s *State) Encode(name string, dataShards int) revisioned.Record {
 	header := make([]byte, 1, 64+len(s.ETag)+len(s.Meta))
 	header[0] = headerFormatVersion
-	isOpenScope := strings.HasPrefix(name, recordname.ScopeRecordPrefix) && len(s.Meta) > 0 && s.Meta[0] == ScopeOpen
+	isOpenScope := strings.HasPrefix(name, recordname.ScopeRecordPrefix) && len(s.Meta) > 0 && s.Meta[0]&ScopeOpen != 0
 	if isOpenScope {
 		header[0] |= openScopeBit
 	}
@@ -60,19 +58,25 @@ func (s *State) Encode(name string, dataShards int) revisioned.Record {
 		header = AppendRequestID(header, id)
 	}
 	// Every release ignores the bytes after the fields that it knows.
-	hasStartTime := !s.StartTime.IsZero() || len(s.unknownTail) > 0
+	hasStartTime := !s.StartTime.IsZero() || s.isVersioned() || len(s.unknownTail) > 0
 	if s.ScopeMinToken != 0 || hasStartTime {
 		header = wire.AppendUvarint(header, s.ScopeMinToken)
 	}
 	if hasStartTime {
-		header = append(AppendStartTime(header, s.StartTime), s.unknownTail...)
+		header = AppendStartTime(header, s.StartTime)
 	}
+	if s.isVersioned() {
+		header = AppendVersionFields(header, &s.Value, s.Head)
+	}
+	header = append(header, s.unknownTail...)
 	return revisioned.Record{Revision: s.Revision, Flags: s.Flags(), DataShards: uint8(dataShards), Header: header}
 }
 
 // Flags returns the flags of the stored form.
 func (s *State) Flags() revisioned.Flags {
 	switch {
+	case s.isVersioned():
+		return s.computeVersionedFlags()
 	case !s.Exists:
 		return revisioned.Tombstone
 	case s.HasExtents:
@@ -84,7 +88,7 @@ func (s *State) Flags() revisioned.Flags {
 // DecodeState decodes a stored record, without its Data. The result aliases the record's Header.
 func DecodeState(stored revisioned.Record) (*State, error) {
 	d := wire.NewDecoder(stored.Header)
-	s := &State{Value: ReadValue(d, stored.Revision, stored.Flags), Exists: stored.Flags&revisioned.Tombstone == 0}
+	s := &State{Value: ReadValue(d, stored.Revision, stored.Flags), Exists: stored.Flags&(revisioned.Tombstone|revisioned.DeleteMarker) == 0}
 	s.EncodedValue = stored.Header[:len(stored.Header)-d.Len()]
 	s.Requests.FirstToken = d.Uvarint()
 	s.Requests.IDs = make([]protocol.RequestID, d.Count())
@@ -95,6 +99,9 @@ func DecodeState(stored revisioned.Record) (*State, error) {
 		s.ScopeMinToken = d.Uvarint()
 	}
 	s.StartTime = ReadStartTime(d)
+	if stored.Flags&revisioned.Versioned != 0 {
+		ReadVersionFields(d, &s.Value)
+	}
 	if d.Len() > 0 {
 		s.unknownTail = d.Rest()
 	}
@@ -108,13 +115,6 @@ func DecodeState(stored revisioned.Record) (*State, error) {
 func ParseValue(stored revisioned.Record) (Value, error) {
 	s, err := DecodeState(stored)
 	return s.Value, err
-}
-
-// ParseScope decodes a stored scope record. A malformed one is closed.
-func ParseScope(stored revisioned.Record) protocol.Scope {
-	s, err := DecodeState(stored)
-	isOpen := err == nil && stored.Header[0]&openScopeBit != 0
-	return protocol.Scope{IsKnown: true, IsOpen: isOpen, MinToken: s.ScopeMinToken}
 }
 
 // ReadValue decodes a State.EncodedValue. The result aliases the input of d.

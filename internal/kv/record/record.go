@@ -10,6 +10,7 @@ import (
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/recordname"
 	"skerry/internal/format/revisioned"
+	"skerry/internal/kv/protocol"
 )
 
 // Errors of package kv. Its Write says which of them leave the outcome unknown.
@@ -20,6 +21,8 @@ var (
 	ErrOverloaded         error = errcode.Overloaded
 	ErrFull               error = errcode.SetFull
 	ErrUnavailable        error = errcode.SetUnavailable
+	ErrVersioningOutdated error = errcode.VersioningOutdated
+	ErrProtected          error = errcode.VersionProtected
 
 	// ErrTooLate reports a write that was not applied, because its client may have given up and written newer data.
 	ErrTooLate = fmt.Errorf("%w: the request was delayed, and its key may have been written since", ErrUnavailable)
@@ -34,9 +37,6 @@ const (
 	MaxMetaSize = 32 << 10
 	MaxDataSize = 2 << 20
 )
-
-// ScopeOpen is the first Meta byte of a scope record that admits writes.
-const ScopeOpen = 1
 
 // Key identifies a record. If Name has a slot, a gateway replaces Set once that slot has moved.
 type Key struct {
@@ -57,6 +57,9 @@ type Value struct {
 	Data       []byte // erasure-coded; nil unless requested
 	DataSize   int
 	HasExtents bool
+	Version    Version
+	// Head is nil for a row and for an unversioned record. Of a gateway's reads, only GetHead, Rewrite and scans set it.
+	Head *Head
 }
 
 // GetStartTime returns a time after which no client's write began that v contains or has replaced.
@@ -68,12 +71,15 @@ type Condition struct {
 	IfMatch, IfNoneMatch string
 	// IfRevision can fail without an intervening write, because recovery renumbers a revision.
 	IfRevision revisioned.Revision
+	// IfVersion requires that this version exists with this Stamp. A write with KeepModTime then changes it instead of the current one.
+	IfVersion VersionRef
 }
 
-// Check returns ErrNotFound or ErrPreconditionFailed unless current meets c.
+// Check returns ErrNotFound or ErrPreconditionFailed unless current meets c, apart from IfVersion.
 func (c Condition) Check(current *State) error {
 	matches := func(pattern string) bool { return current.Exists && (pattern == "*" || pattern == current.ETag) }
-	requiresExistence := c.IfMatch != "" || !c.IfRevision.IsZero()
+	namesDeleteMarker := current.Version.IsDeleteMarker && c.IfRevision == current.Revision
+	requiresExistence := c.IfMatch != "" || !c.IfRevision.IsZero() && !namesDeleteMarker
 	switch {
 	case requiresExistence && !current.Exists:
 		return ErrNotFound
@@ -99,6 +105,20 @@ type Write struct {
 	// live revision. No earlier write of such a key can then become visible.
 	ResetsScope bool
 	Condition   Condition
+	// Versioning is the state of the key's scope that the gateway knows. It matters only if DependsOnVersioning.
+	Versioning protocol.Versioning
+	// DataIDs is the Version.DataIDs of the new value.
+	DataIDs string
+	// Removals, unless it is empty, is all that the write does.
+	Removals []Removal
+	// Protection is that of the new version, or the argument of ProtectionChange. Other writes with KeepModTime keep a version's protection.
+	Protection protocol.Protection
+	// ProtectionChange, if set, is all that the write does. It needs KeepModTime.
+	ProtectionChange *ProtectionChange
+	// BypassesGovernance lets Removals and ProtectionChange ignore a retention of that mode.
+	BypassesGovernance bool
+	// Result, if set, receives what a successful write did to the key's versions.
+	Result *Result
 	// Confirm, if set, runs after the key's token is taken, and again whenever the
 	// token changes. The write is authorized under that token alone.
 	Confirm func(context.Context) error
@@ -113,7 +133,18 @@ type Write struct {
 func (w *Write) IsPlainOverwrite() bool {
 	dependsOnRevision := w.Condition != Condition{} || w.KeepModTime || w.SkipsAbsentKey
 	dependsOnToken := w.Confirm != nil || w.HasExtents
-	return !dependsOnRevision && !dependsOnToken && !w.Delete && !w.ResetsScope
+	return !dependsOnRevision && !dependsOnToken && !w.MayDeleteRecord() && !w.ResetsScope && !w.Versioning.KeepsVersions()
+}
+
+// DependsOnVersioning reports whether w replaces the current version, which its Versioning decides to keep
+// or not, or protects a version, which may give its key the first versioned head.
+func (w *Write) DependsOnVersioning() bool {
+	return !w.KeepModTime && len(w.Removals) == 0 || w.ProtectionChange != nil
+}
+
+// MayDeleteRecord reports whether the result of w can be a tombstone.
+func (w *Write) MayDeleteRecord() bool {
+	return len(w.Removals) > 0 || w.Delete && !w.Versioning.KeepsVersions()
 }
 
 // ScanRequest selects live records by name.
@@ -127,6 +158,8 @@ type ScanRequest struct {
 	Limit     int
 	// Strict asks enough disks to find every write that a closed scope can still acknowledge.
 	Strict bool
+	// OmitsDeleteMarkers treats a record with revisioned.DeleteMarker as absent.
+	OmitsDeleteMarkers bool
 }
 
 // ScanPage is the result of a ScanRequest.

@@ -6,6 +6,7 @@ import (
 
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/revisioned"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/purge"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
@@ -38,6 +39,14 @@ func (g *Registry) ReadBase(key record.Key, purgeFloor, absenceToken uint64) *re
 func (g *Registry) IsScopeClosed(key record.Key) bool {
 	r := g.findReplica(key.Set)
 	return r != nil && r.voter.IsScopeClosed(key)
+}
+
+// GetVersioning calls voter.Voter.GetVersioning. It returns the zero value if the disk is offline.
+func (g *Registry) GetVersioning(key record.Key) protocol.Versioning {
+	if r := g.findReplica(key.Set); r != nil {
+		return r.voter.GetVersioning(key.Scope())
+	}
+	return protocol.Versioning{}
 }
 
 // FetchBodies calls catchup.Copier.FetchBodies. Each body is nil if the disk is offline.

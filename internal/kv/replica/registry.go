@@ -72,6 +72,7 @@ func NewRegistry(options Options) *Registry {
 	registerHandlers(g, voter.ListHandlers(), func(r *replica) *voter.Voter { return r.voter })
 	registerHandlers(g, catchup.ListHandlers(), func(r *replica) *catchup.Source { return r.source })
 	registerHandlers(g, purge.ListHandlers(), func(r *replica) *purge.Purger { return r.purger })
+	options.Transport.HandleBundles(rpc.WriteRecordBundle, rpc.WriteRecord, g.workers.Go)
 	options.Transport.Handle(rpc.ScanBatch, func(request *transport.Request) { g.handleScanBatch(request, (*voter.Voter).AnswerScan) })
 	options.Transport.Handle(rpc.ScanBatchFromMemory, func(request *transport.Request) { g.handleScanBatch(request, (*voter.Voter).AnswerScanFromMemory) })
 	return g

@@ -30,7 +30,7 @@ func (g *Registry) openReplica(set *quorum.Set, a *attachment) (*replica, error)
 		return nil, err
 	}
 	r := &replica{voter: v, queue: queue}
-	r.source = catchup.NewSource(v, missed, g.sets.Layout)
+	r.source = catchup.NewSource(v, missed, g.sets.Layout, &g.workers)
 	r.copier = catchup.NewCopier(v, queue, g.codec, g.options.Pacer, g.options.CatchUpLimits)
 	r.purger = purge.NewPurger(v, g.sets.Layout, r.copier)
 	r.follower = catchup.NewFollower(r.copier, r.source, r.purger, &g.workers, g.options.Logger.With("set", set.Index))

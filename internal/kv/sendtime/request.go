@@ -22,7 +22,7 @@ const (
 	lagTolerance = 2 * time.Second
 	// maxLag is the largest difference between the clocks at which a signature is accepted.
 	maxLag = 15 * time.Minute
-	// minEarlyStall is the time within which the revocation of an access key takes effect.
+	// minEarlyStall is below the duration that a server assumes for a freeze that it cannot measure.
 	minEarlyStall = 3 * time.Second
 	// minLongStall leaves a write's ticket time to expire within the 15 s after which an unknown outcome is final.
 	minLongStall = 10 * time.Second
@@ -44,6 +44,9 @@ type Signature struct {
 
 // Request is the evidence for the send time of one client request. It is safe for concurrent use.
 type Request struct {
+	// Authorizer is nil for a sender whose permission cannot end. It must be set before the first write.
+	Authorizer Authorizer
+
 	arrival   *stall.Arrival
 	signature Signature
 	body      bodyDelays
@@ -77,6 +80,9 @@ func (r *Request) GetHeaderAge() time.Duration {
 	return max(r.arrival.GetHeaderAge()-r.arrival.GetFrozenTime(), 0)
 }
 
+// GetLastReadTime returns the value of stall.Monitor.Now at which the latest bytes of the request were read.
+func (r *Request) GetLastReadTime() time.Duration { return r.body.getSummary().lastReadAt }
+
 // HasWaitedTooLong reports whether the request is no longer fresh by this server's own measurement.
 func (r *Request) HasWaitedTooLong() bool { return r.arrival.Age() >= protocol.FreshnessLimit }
 
@@ -87,9 +93,9 @@ func (r *Request) HasUploadWaitedTooLong() bool {
 	return r.HasWaitedTooLong() && r.ageAtHeader+sinceLastRead >= protocol.FreshnessLimit
 }
 
-// HasEarlyStall reports whether this server may have stalled for long before it authenticated
-// the request. Its copy of the access keys and its wall clock may then have been outdated.
-// The access key is checked again after the last read of a body, which covers each stall before that read except a freeze.
+// HasEarlyStall reports whether this server has stalled for long at the start of the request or just after its body.
+// EstimateAge can then be too low: a freeze that no peer remembers has only an assumed duration, and
+// one that is revealed late omits the retransmission delay of the bytes that were read before.
 func (r *Request) HasEarlyStall() bool {
 	return r.arrival.SumEarlyStalls(protocol.FreshnessLimit, r.body.getSummary().lastReadAt) >= minEarlyStall
 }
@@ -98,6 +104,18 @@ func (r *Request) HasEarlyStall() bool {
 // may have sent the last byte, that the client may take the outcome that it reads for final.
 func (r *Request) HasLongStall() bool {
 	return r.arrival.GetMonitor().HasStallSince(r.body.getSummary().startedAt, minLongStall)
+}
+
+// HasUnknownAge reports whether this server has assumed a freeze since the client may have sent the last byte.
+// The lag of a signing time includes the whole freeze. With one, a body that continues afterwards keeps
+// its estimated age, so that a restart of all peers fails no running upload.
+func (r *Request) HasUnknownAge() bool {
+	summary := r.body.getSummary()
+	since := summary.lastReadAt
+	if r.signature.Time.IsZero() || r.isRetry.Load() {
+		since = summary.startedAt
+	}
+	return r.arrival.GetMonitor().HasAssumedFreezeSince(since)
 }
 
 // EstimateAge returns how long before now, a wall time, the client may have sent the last byte.

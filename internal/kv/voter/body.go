@@ -2,6 +2,7 @@ package voter
 
 import (
 	"skerry/internal/base/buffer"
+	"skerry/internal/format/recordname"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
@@ -15,7 +16,7 @@ import (
 // KeepsBody reports whether the disk should store the body of the key name.
 func (v *Voter) KeepsBody(name string) bool {
 	isPreferred := protocol.FindPartition(v.set.Index, name, v.set.AllPositions()) == v.set.Position
-	return isPreferred && v.set.InlineDataShards() > 1
+	return isPreferred && v.set.InlineDataShards() > 1 && !recordname.IsRow(name)
 }
 
 // RestoreBody replaces this server's shard of the committed value by its body, if
@@ -32,7 +33,7 @@ func (v *Voter) RestoreBody(key record.Key, value record.Value, purgeEpoch uint6
 	write.Record.Flags = write.Record.Flags&^revisioned.NoShard | revisioned.Marked | revisioned.HasBody
 	body := buffer.Get(int(write.Record.ShardSize) * int(write.Record.DataShards))
 	defer buffer.Put(body)
-	clear(body[copy(body, value.Data):])
+	clear(body[copy(body, value.JoinData()):])
 	_ = v.table.Load().AcceptCopy(key.Name, value.Revision, func() error {
 		return v.storeRecord(&write, body, v.set.AllPositions(), nil)
 	})

@@ -26,6 +26,7 @@ func ListHandlers() map[rpc.Method]func(*Voter, Call, []byte) error {
 		rpc.ExportRecord:   (*Voter).handleExport,
 		rpc.ReleaseLock:    (*Voter).handleRelease,
 		rpc.WriteRecord:    (*Voter).handleWrite,
+		rpc.ImportRow:      (*Voter).handleImportRow,
 		rpc.MarkRecord:     (*Voter).handleMark,
 		rpc.ValidateRecord: (*Voter).handleValidate,
 		rpc.ReadRecords:    (*Voter).handleRead,

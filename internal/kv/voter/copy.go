@@ -8,6 +8,7 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/base/wire"
 	"skerry/internal/format/diskset"
+	"skerry/internal/format/recordname"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/message"
@@ -37,6 +38,9 @@ func (v *Voter) RemoveRevisions(ctx context.Context, newest revisioned.Change) e
 
 // changeCopy runs change under the key's shard of table, and waits while the disk's queue is full.
 func (v *Voter) changeCopy(ctx context.Context, table *lock.Table, key string, revision revisioned.Revision, change func() error) error {
+	if recordname.IsRow(key) {
+		key, revision = recordname.FindHead(key), revisioned.Revision{} // Commits store it under its head's shard.
+	}
 	for ctx.Err() == nil {
 		if err := table.AcceptCopy(key, revision, change); !errors.Is(err, disk.ErrBusy) {
 			return err

@@ -60,7 +60,7 @@ func (v *Voter) scanKeys(request *message.ScanRequest) ([]byte, error) {
 	reply := v.appendSourceState(buffer.Get((request.LiveKeyLimit + 1) * typicalEntryBytes)[:0])
 	var keyCount, liveCount, omittedCount int
 	var nextKey string
-	runs := v.tombstones.beginScan()
+	runs := v.tombstones.beginScan(request.OmitsDeleteMarkers)
 	defer v.tombstones.endScan(runs)
 	err := v.store.Scan(max(request.Prefix, request.StartAt), message.ComputePrefixEnd(request.Prefix),
 		func(key string, records []revisioned.Record) (seekTo string, more bool) {
@@ -69,9 +69,10 @@ func (v *Voter) scanKeys(request *message.ScanRequest) ([]byte, error) {
 				nextKey = strings.Clone(key)
 				return "", false
 			}
-			if request.IsListing && protocol.IsPurgeable(records) {
+			isMarker := request.OmitsDeleteMarkers && isCommittedDeleteMarker(records)
+			if request.IsListing && (isMarker || protocol.IsPurgeable(records)) {
 				omittedCount++
-				return v.tombstones.addTombstone(runs, key), true
+				return v.tombstones.addTombstone(runs, key, isMarker), true
 			}
 			runs.closeRun()
 			if request.IsListing && v.isHiddenFromListing(key, request.MoveNumber) {
@@ -79,7 +80,7 @@ func (v *Voter) scanKeys(request *message.ScanRequest) ([]byte, error) {
 				return "", true
 			}
 			keyCount++
-			if flags := records[len(records)-1].Flags; flags&revisioned.Tombstone == 0 {
+			if flags := records[len(records)-1].Flags; flags&request.GetAbsenceFlags() == 0 {
 				liveCount++
 				if commonPrefix, found := request.FindCommonPrefix(key); found && flags&revisioned.Marked != 0 {
 					seekTo = message.ComputePrefixEnd(commonPrefix)
@@ -95,6 +96,11 @@ func (v *Voter) scanKeys(request *message.ScanRequest) ([]byte, error) {
 		})
 	reply = wire.AppendString(wire.AppendBool(reply, false), nextKey)
 	return wire.AppendBool(reply, v.scopes.get(record.Key{Name: request.Prefix}.Scope()).IsOpen), err
+}
+
+func isCommittedDeleteMarker(records []revisioned.Record) bool {
+	const committedMarker = revisioned.DeleteMarker | revisioned.Marked
+	return records[len(records)-1].Flags&committedMarker == committedMarker
 }
 
 // appendComparedRevisions omits revisioned.HasBody, so that up-to-date disks send equal replies, which are decoded once.

@@ -38,7 +38,9 @@ func (t *scopeTable) update(key string, stored revisioned.Record) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if stored.Revision.Compare(t.scopes[name].revision) > 0 {
-		t.scopes[strings.Clone(name)] = revisionedScope{Scope: record.ParseScope(stored), revision: stored.Revision}
+		scope := record.ParseScope(stored)
+		scope.Versioning = scope.Versioning.SelectNewer(t.scopes[name].Versioning)
+		t.scopes[strings.Clone(name)] = revisionedScope{Scope: scope, revision: stored.Revision}
 	}
 }
 

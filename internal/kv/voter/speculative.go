@@ -16,7 +16,7 @@ import (
 const baseReadTimeout = 30 * time.Millisecond
 
 // ReadBase returns the revision of key on which a speculative write builds: the newest on this server's
-// disk. It returns nil if the disk does not vote, cannot read the key promptly, or has not marked that revision.
+// disk. It returns nil if the disk does not vote, cannot read the key promptly, or that revision is unmarked or versioned.
 func (v *Voter) ReadBase(key record.Key, purgeFloor, absenceToken uint64) *record.State {
 	if !v.isVoting.Load() || v.purgeEpoch.Load() < purgeFloor {
 		return nil
@@ -41,7 +41,7 @@ func (v *Voter) readBase(key string, absenceToken uint64) *record.State {
 	}
 	newest := records[len(records)-1]
 	base, err := record.DecodeState(newest)
-	if err != nil || newest.Flags&revisioned.Marked == 0 {
+	if err != nil || newest.Flags&(revisioned.Marked|revisioned.Versioned) != revisioned.Marked {
 		return nil
 	}
 	return base
@@ -73,7 +73,10 @@ func (b *baseCheck) replyIfComplete() {
 func (v *Voter) startBaseRead(request *message.WriteRequest, check *baseCheck) {
 	key, revision := request.Key, request.Record.Revision
 	base := protocol.CachedRevision{Revision: request.Base, PurgeEpoch: request.PurgeEpoch}
-	v.options.Workers.Go(func() { check.endRead(v.confirmBase(key, revision, base)) })
+	read := func() { check.endRead(v.confirmBase(key, revision, base)) }
+	if !check.call.Request.ShareTask(read) {
+		v.options.Workers.Go(read)
+	}
 }
 
 // confirmBase applies protocol.ConfirmsBase to a write that the disk has accepted.

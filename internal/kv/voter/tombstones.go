@@ -18,6 +18,8 @@ const (
 type tombstoneRun struct {
 	start, end string
 	length     int // approximate number of keys
+	// hasDeleteMarkers means that some of the keys had a delete marker instead, so only a scan that omits those may skip the run.
+	hasDeleteMarkers bool
 }
 
 // tombstoneRuns lets listings skip deleted keys, which stay in the index until all disks of the
@@ -31,9 +33,10 @@ type tombstoneRuns struct {
 
 // runScan is a scan in progress.
 type runScan struct {
-	writtenKeys []string // since the scan began; guarded by tombstoneRuns.mutex
-	found       []tombstoneRun
-	open        tombstoneRun // the run that ends at the scan's position, if its length is not 0
+	writtenKeys        []string // since the scan began; guarded by tombstoneRuns.mutex
+	omitsDeleteMarkers bool
+	found              []tombstoneRun
+	open               tombstoneRun // the run that ends at the scan's position, if its length is not 0
 }
 
 // recordWrite calls write, which stores a revision of key.
@@ -61,8 +64,8 @@ func splitRun(runs []tombstoneRun, key string) []tombstoneRun {
 	}
 	whole := runs[index]
 	halves := []tombstoneRun{
-		{start: whole.start, end: strings.Clone(key), length: whole.length / 2},
-		{start: key + "\x00", end: whole.end, length: whole.length / 2},
+		{start: whole.start, end: strings.Clone(key), length: whole.length / 2, hasDeleteMarkers: whole.hasDeleteMarkers},
+		{start: key + "\x00", end: whole.end, length: whole.length / 2, hasDeleteMarkers: whole.hasDeleteMarkers},
 	}
 	halves = slices.DeleteFunc(halves, func(run tombstoneRun) bool { return run.start >= run.end })
 	return trimRuns(slices.Replace(runs, index, index+1, halves...))
@@ -77,29 +80,31 @@ func trimRuns(runs []tombstoneRun) []tombstoneRun {
 }
 
 // beginScan must precede the scan's view of the index.
-func (t *tombstoneRuns) beginScan() *runScan {
+func (t *tombstoneRuns) beginScan(omitsDeleteMarkers bool) *runScan {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	scan := &runScan{}
+	scan := &runScan{omitsDeleteMarkers: omitsDeleteMarkers}
 	t.scans = append(t.scans, scan)
 	return scan
 }
 
 // addTombstone extends the scan's open run over key. It returns the end of a known run that contains key, or "".
-func (t *tombstoneRuns) addTombstone(scan *runScan, key string) (seekTo string) {
+func (t *tombstoneRuns) addTombstone(scan *runScan, key string, isDeleteMarker bool) (seekTo string) {
 	if scan.open.length == 0 {
 		scan.open.start = strings.Clone(key)
 	}
 	scan.open.length++
+	scan.open.hasDeleteMarkers = scan.open.hasDeleteMarkers || isDeleteMarker
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	index, containsKey := searchRuns(t.runs, key)
-	if !containsKey {
+	if !containsKey || t.runs[index].hasDeleteMarkers && !scan.omitsDeleteMarkers {
 		scan.open.end = key + "\x00"
 		return ""
 	}
 	scan.open.end = t.runs[index].end
 	scan.open.length += t.runs[index].length
+	scan.open.hasDeleteMarkers = scan.open.hasDeleteMarkers || t.runs[index].hasDeleteMarkers
 	return scan.open.end
 }
 
@@ -126,6 +131,7 @@ func (t *tombstoneRuns) endScan(scan *runScan) {
 		for last < len(t.runs) && t.runs[last].start < run.end {
 			run.start = min(run.start, t.runs[last].start)
 			run.end = max(run.end, t.runs[last].end)
+			run.hasDeleteMarkers = run.hasDeleteMarkers || t.runs[last].hasDeleteMarkers
 			last++
 		}
 		t.runs = trimRuns(slices.Replace(t.runs, first, last, run))

@@ -24,7 +24,7 @@ func TestTombstoneRunsHideNoLiveKey(t *testing.T) {
 			}))
 		}
 		scanKeys := func(start int, writeProbability float64) (visitCount int) {
-			scan := runs.beginScan()
+			scan := runs.beginScan(false)
 			defer runs.endScan(scan)
 			snapshot, seekTo := isLive, ""
 			for index := start; index < keyCount; index++ {
@@ -36,7 +36,7 @@ func TestTombstoneRunsHideNoLiveKey(t *testing.T) {
 				if snapshot[index] {
 					scan.closeRun()
 				} else {
-					seekTo = runs.addTombstone(scan, formatKey(index))
+					seekTo = runs.addTombstone(scan, formatKey(index), false)
 				}
 				if random.Float64() < writeProbability {
 					writeRandomKey()

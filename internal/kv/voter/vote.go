@@ -103,6 +103,7 @@ func (v *Voter) handleWrite(c Call, body []byte) error {
 		request.Record.Flags |= revisioned.HasBody
 	}
 	shard := d.Bytes()
+	trailer := message.ReadWriteTrailer(d)
 	table, err := v.getTable(c, d, false)
 	if err != nil {
 		return err
@@ -116,7 +117,7 @@ func (v *Voter) handleWrite(c Call, body []byte) error {
 		return err
 	}
 	key := request.Key
-	if err := v.checkServing(key); err != nil {
+	if err := cmp.Or(v.checkVersioning(scope, trailer.Versioning), v.checkServing(key)); err != nil {
 		return err
 	}
 	var check *baseCheck
@@ -124,6 +125,9 @@ func (v *Voter) handleWrite(c Call, body []byte) error {
 		check = &baseCheck{call: c}
 	}
 	err = table.AcceptWrite(request.Key, c.Sender, request.Record.Revision, func() error {
+		if err := v.storeRows(&request, trailer.Rows); err != nil {
+			return err
+		}
 		return v.storeRecord(&request, shard, 0, func(err error) {
 			// A scope that is open after the write was stored is closed only later,
 			// so a scan that follows the closing finds every acknowledged write.
@@ -148,6 +152,10 @@ func (v *Voter) handleWrite(c Call, body []byte) error {
 func (v *Voter) handleMark(c Call, body []byte) error {
 	d := wire.NewDecoder(body)
 	request := message.ReadMarkRequest(d)
+	if request.Subject == message.MarksOnlyRows && d.Err() == nil {
+		v.options.Writes.RecordMark(request) // Rows are stored marked.
+		return nil
+	}
 	if _, err := v.getTable(c, d, false); err != nil {
 		return err
 	}

@@ -33,6 +33,8 @@ import (
 type WriteTracker interface {
 	// PutRecord is disk.Store.Put. The disks in acknowledged are known to have the revision.
 	PutRecord(key string, record revisioned.Record, shard []byte, acknowledged diskset.Mask, done func(error)) error
+	// PutRow stores a marked row without an fsync. The mark of commit tells which peers have it.
+	PutRow(key string, record revisioned.Record, shard []byte, commit revisioned.Change) error
 	// RecordMark notes which disks have acknowledged a revision.
 	RecordMark(mark message.MarkRequest)
 }
@@ -164,13 +166,17 @@ func (v *Voter) Close() {
 	}
 }
 
-// storeRecord is the only path by which a revision reaches the disk. The caller
-// holds the key's shard of the lock table. The peers in acknowledged are known to have the revision.
-func (v *Voter) storeRecord(write *message.WriteRequest, shard []byte, acknowledged diskset.Mask, done func(error)) error {
+func (v *Voter) checkWrite(write *message.WriteRequest) error {
 	if write.PurgeEpoch < v.set.View.State().PurgeFloor {
 		return errcode.Purged
 	}
-	if err := v.checkStoring(write.Key); err != nil {
+	return v.checkStoring(write.Key)
+}
+
+// storeRecord is the only path by which a revision reaches the disk, apart from storeRows. The caller
+// holds the key's shard of the lock table. The peers in acknowledged are known to have the revision.
+func (v *Voter) storeRecord(write *message.WriteRequest, shard []byte, acknowledged diskset.Mask, done func(error)) error {
+	if err := v.checkWrite(write); err != nil {
 		return err
 	}
 	err := v.tombstones.recordWrite(write.Key, func() error {

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/base/fair"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/storage/disk"
@@ -30,6 +31,8 @@ const (
 	idleFactor      = 1000
 	minPassInterval = time.Minute
 	day             = 24 * time.Hour
+	// bulkDutyCycle paces the removal of a hot key's versions, which falls behind its writers at the duty cycle of a busy set.
+	bulkDutyCycle = 0.5
 	// warningInterval limits the log during an outage, in which every job fails.
 	warningInterval = 10 * time.Minute
 )
@@ -38,6 +41,8 @@ const (
 type Pass interface {
 	// ExpirePage deletes the expired objects or uploads of the next page.
 	ExpirePage(ctx context.Context) error
+	// HasRemovedInBulk reports whether the last page has removed many versions with few writes. That costs a small part of the writes that added them.
+	HasRemovedInBulk() bool
 	// GetPosition returns the start of the next page, or "" if no page remains.
 	GetPosition() string
 	// Resume makes a new pass continue at the position of an earlier one. It ignores "".
@@ -107,7 +112,7 @@ func NewScheduler(options Options) *Scheduler {
 
 // Start begins the periodic passes.
 func (s *Scheduler) Start() {
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(fair.WithOwner(context.Background(), fair.Expiry))
 	s.cancel = cancel
 	s.running.Go(func() { s.run(ctx) })
 }
@@ -206,14 +211,17 @@ func computePassDelay(worked time.Duration, jobCount int, startTime, now time.Ti
 
 // advanceJob processes one page and schedules the next.
 func (s *Scheduler) advanceJob(ctx context.Context, j *job) {
-	started := time.Now()
+	step := s.options.Pacer.BeginStep(ctx, j.set)
 	err := s.expirePage(ctx, j)
-	worked := time.Since(started)
 	var delay time.Duration
-	if err == nil {
-		j.worked += worked
-		s.options.Pacer.Throttle(ctx, j.set, worked)
-	} else {
+	switch {
+	case err == nil && j.pass.HasRemovedInBulk():
+		// If this delayed the next pass, each would have more to remove, until a day of versions remained.
+		step.ThrottleToShare(func() float64 { return bulkDutyCycle })
+	case err == nil:
+		j.worked += step.MeasureCost()
+		step.Throttle()
+	default:
 		s.reportFailure(ctx, fmt.Errorf("bucket %q in set=%d: %w", j.bucket, j.set, err))
 		j.failures.addFailure(fmt.Errorf("set=%d: %w", j.set, err))
 		j.hasPassFailed = true

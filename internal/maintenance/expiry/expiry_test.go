@@ -30,6 +30,8 @@ func (emptyPass) GetPosition() string { return "" }
 
 func (emptyPass) Resume(string) {}
 
+func (emptyPass) HasRemovedInBulk() bool { return false }
+
 func TestManyIdleBucketsAreScannedOnceUntilMidnight(t *testing.T) {
 	const bucketCount = 10_000
 	revisions := map[string]string{}
@@ -89,8 +91,38 @@ func TestPassThatSpansMidnightIsRepeatedOnce(t *testing.T) {
 	})
 }
 
+// removingPass has one page that removes versions for a second.
+type removingPass struct{ emptyPass }
+
+func (removingPass) ExpirePage(context.Context) error {
+	time.Sleep(time.Second)
+	return nil
+}
+
+func (removingPass) HasRemovedInBulk() bool { return true }
+
+func TestRemovalOfVersionsDoesNotDelayTheNextPass(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		node := testnode.Start(t, testnode.Options{ServerCount: 4}).Nodes[0]
+		var passCount atomic.Int64
+		scheduler := expiry.NewScheduler(expiry.Options{
+			Sets: node.Sets, FindStore: node.Replicas.Store, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler),
+			ListRuleRevisions: func(context.Context) (map[string]string, error) { return map[string]string{"bucket": "revision"}, nil },
+			BeginPass: func(context.Context, int, string) (expiry.Pass, error) {
+				passCount.Add(1)
+				return removingPass{}, nil
+			},
+		})
+		scheduler.Start()
+		defer scheduler.Close()
+		time.Sleep(5 * time.Minute)
+		assert.EqualValues(t, 4, passCount.Load())
+	})
+}
+
 // longPass has pageCount pages of a second each, and records their numbers.
 type longPass struct {
+	emptyPass
 	nextPage     int
 	visitedPages *[]int
 }

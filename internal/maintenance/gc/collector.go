@@ -37,6 +37,8 @@ const (
 	// A batch shares one flush per disk for its quarantines, and one for its removals.
 	maxBatchExtents = 1024
 	maxBatchObjects = 128
+	// Above maxDueCandidates, only the disks' time limits the collection, so that it keeps up with the writes that cause the garbage.
+	maxDueCandidates = 4 * maxBatchExtents
 )
 
 // candidate is an extent on its way through the collection protocol.
@@ -131,7 +133,8 @@ func (c *Collector) removeCandidates(candidates []*candidate) {
 }
 
 // takeBatch returns due candidates and postpones them, so that those that fail or are pinned are retried later.
-func (c *Collector) takeBatch() (objects []*objectCandidates, hasMore bool) {
+// remainingCount further ones are due.
+func (c *Collector) takeBatch() (objects []*objectCandidates, remainingCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.pending) >= maxCandidates {
@@ -142,34 +145,40 @@ func (c *Collector) takeBatch() (objects []*objectCandidates, hasMore bool) {
 	for _, pending := range c.pending {
 		if !now.Before(pending.dueTime) {
 			dueByObject[pending.objectName] = append(dueByObject[pending.objectName], pending)
+			remainingCount++
 		}
 	}
 	retryTime := now.Add(retryDelay - rand.N(maxRetryJitter))
-	remainingCount := maxBatchExtents
+	takenCount := 0
 	for _, due := range dueByObject {
-		if remainingCount == 0 || len(objects) == maxBatchObjects {
-			return objects, true
+		if takenCount == maxBatchExtents || len(objects) == maxBatchObjects {
+			break
 		}
-		taken := slices.Clip(due[:min(len(due), remainingCount)])
+		taken := slices.Clip(due[:min(len(due), maxBatchExtents-takenCount)])
 		for _, postponed := range taken {
 			postponed.dueTime = retryTime
 			postponed.attemptCount++
 		}
 		objects = append(objects, &objectCandidates{candidates: taken})
-		remainingCount -= len(taken)
+		takenCount += len(taken)
 	}
-	return objects, remainingCount == 0
+	return objects, remainingCount - takenCount
 }
 
 // RunStep takes one batch of candidates through their next phase.
 func (c *Collector) RunStep(ctx context.Context) (delay time.Duration, err error) {
-	objects, hasMore := c.takeBatch()
-	if len(objects) > 0 {
-		startTime := time.Now()
-		err = (&batch{Collector: c, objects: objects}).collect(ctx)
-		c.ThrottleSince(ctx, startTime)
+	objects, remainingCount := c.takeBatch()
+	if len(objects) == 0 {
+		return collectInterval, nil
 	}
-	if !hasMore {
+	step := c.BeginStep(ctx)
+	err = (&batch{Collector: c, objects: objects}).collect(ctx)
+	if remainingCount > maxDueCandidates {
+		step.ThrottleDiskTime()
+	} else {
+		step.Throttle()
+	}
+	if remainingCount == 0 {
 		delay = collectInterval
 	}
 	return delay, err

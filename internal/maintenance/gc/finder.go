@@ -28,7 +28,7 @@ const (
 	// scanPageSize is the number of shards after which a page of the scan
 	// ends at the next object.
 	scanPageSize = 512
-	// scanPauseFactor limits the scan to 0.5% of the time.
+	// scanPauseFactor limits the scan to 0.5% of a disk's time.
 	scanPauseFactor = 200
 	// scanInterval is the pause between two scans, and the longest within one.
 	scanInterval = 2 * time.Minute
@@ -72,10 +72,20 @@ func (f *Finder) ObserveChanges(changes []revisioned.Change) {
 	defer f.mutex.Unlock()
 	for _, change := range changes {
 		objectName, canOwnExtents := f.FindObjectName(change.Key)
-		if canOwnExtents && len(f.changedNames) < maxChangedNames && f.isCollector(objectName, serving) {
-			f.changedNames[change.Key] = true
+		if canOwnExtents && mayReleaseExtents(change) && len(f.changedNames) < maxChangedNames && f.isCollector(objectName, serving) {
+			f.changedNames[recordname.FindHead(change.Key)] = true
 		}
 	}
+}
+
+// mayReleaseExtents is false for the changes by which a key gains versions, so that those cost nothing however many it has.
+// A version that is removed or changed gets a row, with a later revision than its ID.
+func mayReleaseExtents(change revisioned.Change) bool {
+	if change.Flags&revisioned.Versioned == 0 {
+		return true
+	}
+	name, _ := recordname.Parse(change.Key)
+	return name.Kind == recordname.KindVersion && name.VersionID != change.Revision
 }
 
 func (f *Finder) takeChangedNames() []string {
@@ -105,7 +115,7 @@ func (f *Finder) RunChangesStep(ctx context.Context) (time.Duration, error) {
 	var garbage []*candidate
 	defer func() { f.collector.addCandidates(ctx, garbage) }()
 	for names := range slices.Chunk(f.takeChangedNames(), maxBatchObjects) {
-		startTime := time.Now()
+		step := f.BeginStep(ctx)
 		shards := ownedShards{}
 		for _, name := range names {
 			if err := f.listOwnedShards(name, shards); err != nil {
@@ -113,7 +123,7 @@ func (f *Finder) RunChangesStep(ctx context.Context) (time.Duration, error) {
 			}
 		}
 		garbage = append(garbage, f.findGarbage(ctx, shards)...)
-		f.ThrottleSince(ctx, startTime)
+		step.Throttle()
 		if len(garbage) >= maxBatchExtents {
 			f.collector.addCandidates(ctx, garbage)
 			garbage = nil
@@ -151,14 +161,14 @@ func (f *Finder) RunScanStep(ctx context.Context) (time.Duration, error) {
 	var garbage []*candidate
 	var delay time.Duration
 	err := f.scan.VisitPage(ctx, func(startParent string) (string, error) {
-		startTime := time.Now()
+		step := f.BeginStep(ctx)
 		shards, nextParent, err := f.listShardPage(startParent, scanPageSize)
 		if err != nil {
 			return "", err
 		}
 		maps.DeleteFunc(shards, f.matchesPartCount)
 		garbage = f.findGarbage(ctx, shards)
-		delay = min(scanPauseFactor*time.Since(startTime), scanInterval)
+		delay = min(scanPauseFactor*step.MeasureCost(), scanInterval)
 		return nextParent, nil
 	})
 	f.collector.addCandidates(ctx, garbage)
@@ -188,17 +198,21 @@ func (f *Finder) listShardPage(startParent string, pageSize int) (shards ownedSh
 // findGarbage returns those of shards that no local record references and that
 // this disk, of all that hold the extent, collects.
 func (f *Finder) findGarbage(ctx context.Context, shards ownedShards) []*candidate {
+	f.keepUnreferenced(ctx, shards)
+	return f.selectCandidates(ctx, shards)
+}
+
+// keepUnreferenced deletes from shards those that a local record references.
+func (f *Finder) keepUnreferenced(ctx context.Context, shards ownedShards) {
 	for objectNames := range slices.Chunk(slices.Sorted(maps.Keys(shards)), local.ExtentMapBatchSize) {
 		for index, extentMap := range f.ReadExtentMaps(ctx, objectNames) {
 			f.removeReferenced(ctx, objectNames[index], extentMap, shards[objectNames[index]])
 		}
 	}
-	return f.selectCandidates(ctx, shards)
 }
 
-// selectCandidates returns those of shards that this disk, of all that hold the extent, collects.
-func (f *Finder) selectCandidates(ctx context.Context, shards ownedShards) (garbage []*candidate) {
-	var unreferenced []*candidate
+// newCandidates returns a candidate for each of shards that the disk holds and the collector lacks.
+func (f *Finder) newCandidates(shards ownedShards) (unreferenced []*candidate) {
 	for objectName, parents := range shards {
 		for id := range parents {
 			if f.collector.isPending(id) {
@@ -210,6 +224,12 @@ func (f *Finder) selectCandidates(ctx context.Context, shards ownedShards) (garb
 			}
 		}
 	}
+	return unreferenced
+}
+
+// selectCandidates returns those of shards that this disk, of all that hold the extent, collects.
+func (f *Finder) selectCandidates(ctx context.Context, shards ownedShards) (garbage []*candidate) {
+	unreferenced := f.newCandidates(shards)
 	// Placeholders count, or a disk that holds one would elect itself in addition to the first disk with a shard.
 	holders := f.Extents.LocateEntries(ctx, f.Set.Index, listIDs(unreferenced))
 	for index, c := range unreferenced {
@@ -245,6 +265,7 @@ func (f *Finder) removeReferenced(ctx context.Context, objectName string, object
 	for _, e := range objectExtentMap.Extents {
 		delete(parents, e.ID)
 	}
+	f.removeReferencedByVersions(ctx, objectName, parents)
 	partNames := slices.DeleteFunc(slices.Collect(maps.Values(parents)), func(parent string) bool { return parent == objectName })
 	for _, extentMap := range f.ReadExtentMaps(ctx, local.RemoveDuplicates(partNames)) {
 		if extentMap.Err != nil {
@@ -254,6 +275,20 @@ func (f *Finder) removeReferenced(ctx context.Context, objectName string, object
 			// A collector that crashed may have left a quarantine, which fails the completion
 			// of an upload. The next collector finds the reference and removes the quarantine.
 			if !f.isQuarantined(e.ID) {
+				delete(parents, e.ID)
+			}
+		}
+	}
+}
+
+// removeReferencedByVersions deletes from parents the extents that the local rows of the object reference.
+func (f *Finder) removeReferencedByVersions(ctx context.Context, objectName string, parents map[disk.ExtentID]string) {
+	for rowNames := range slices.Chunk(f.ListVersionRows(objectName, slices.Collect(maps.Keys(parents))), local.ExtentMapBatchSize) {
+		for _, extentMap := range f.ReadExtentMaps(ctx, rowNames) {
+			if extentMap.Err != nil {
+				clear(parents)
+			}
+			for _, e := range extentMap.Extents {
 				delete(parents, e.ID)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/storage/disk"
@@ -65,8 +66,13 @@ func (f *ForeignFinder) RunStep(ctx context.Context) (time.Duration, error) {
 	var garbage []*candidate
 	err := f.scan.VisitPage(ctx, func(startParent string) (string, error) {
 		shards, nextParent, err := f.finder.listShardPage(startParent, foreignPageSize)
+		// The extent of a pack whose record was never committed would delay a retirement until the next scan.
+		packs := maps.Clone(shards)
+		maps.DeleteFunc(packs, func(name string, _ map[disk.ExtentID]string) bool {
+			return recordname.GetKind(name) != recordname.KindPack || f.layout.Sets[f.Set.Index].State != topology.Retiring
+		})
 		maps.DeleteFunc(shards, func(objectName string, _ map[disk.ExtentID]string) bool { return !f.IsForeign(objectName) })
-		garbage = f.finder.selectCandidates(ctx, shards)
+		garbage = append(f.finder.selectCandidates(ctx, shards), f.finder.findGarbage(ctx, packs)...)
 		return nextParent, err
 	})
 	f.finder.collector.addCandidates(ctx, garbage)
@@ -81,7 +87,7 @@ func (b *batch) relocateReferenced(ctx context.Context, referenced []*candidate)
 	var names []string
 	for _, due := range referenced {
 		if b.IsForeign(due.objectName) {
-			names = append(names, b.ListReferrers(due.Parent)...)
+			names = append(names, b.ListReferrers(due.ExtentInfo)...)
 		}
 	}
 	admitCopy := func(ctx context.Context, size int64) {

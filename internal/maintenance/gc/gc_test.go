@@ -60,7 +60,7 @@ func TestFailingCandidatesDoNotBlockNewOnes(t *testing.T) {
 		}
 		added := newCandidate(maxCandidates, time.Time{})
 		for startTime := time.Now(); !collector.tryAddCandidate(added); {
-			if _, hasMore := collector.takeBatch(); !hasMore {
+			if _, remainingCount := collector.takeBatch(); remainingCount == 0 {
 				time.Sleep(retryDelay)
 			}
 			require.LessOrEqual(t, time.Since(startTime), maxAttemptsWhenFull*retryDelay)

@@ -1,6 +1,7 @@
 package heal
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -9,8 +10,10 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/base/fair"
 	"skerry/internal/base/worker"
+	"skerry/internal/maintenance/erase"
 	"skerry/internal/maintenance/gc"
 	"skerry/internal/maintenance/local"
+	"skerry/internal/maintenance/pack"
 	"skerry/internal/maintenance/repair"
 	"skerry/internal/maintenance/sweep"
 	"skerry/internal/maintenance/transcode"
@@ -28,6 +31,10 @@ type healer struct {
 	sweeper   *sweep.Sweeper
 	collector *gc.Collector
 	expirer   *gc.Expirer
+	eraser    *erase.Eraser
+	packer    *pack.Packer
+
+	packDamage *pack.DamageReport
 
 	// failures belong to the tasks that find or repair damage. The others affect only free space.
 	failures []*worker.Failure
@@ -48,6 +55,9 @@ func startHealer(d *local.Disk, settings Settings, requests *sweep.Requests) *he
 	repairer := repair.NewRepairer(d)
 	collector := gc.NewCollector(d, settings.GarbageGrace)
 	finder := gc.NewFinder(collector)
+	// The last third of the limit is for finding a dead member, for outages and for garbage collection.
+	settings.Packs.MaxDeadAge = cmp.Or(settings.Packs.MaxDeadAge, settings.ErasureLimit/3*2)
+	packer := pack.New(d, settings.Packs)
 	stored := loadProgress(d.Store)
 	h := &healer{
 		Disk:      d,
@@ -55,11 +65,14 @@ func startHealer(d *local.Disk, settings Settings, requests *sweep.Requests) *he
 		sweeper:   sweep.NewSweeper(repairer, settings.SweepCycle, requests),
 		collector: collector,
 		expirer:   &gc.Expirer{Disk: d, UploadExpiry: settings.UploadExpiry, TombstoneAge: settings.TombstoneAge},
+		eraser:    erase.New(repairer, packer, finder, settings.ErasureLimit),
+		packer:    packer,
 		progress:  progressTracker{doneCost: stored.GetDoneCost()},
 		isRebuild: stored.IsRebuild,
 		cancel:    cancel,
 	}
 	h.isResumingRebuild.Store(stored.IsRebuild)
+	h.packDamage = pack.NewDamageReport(h.packer)
 	transcodePolicy := transcode.DefaultPolicy()
 	transcodePolicy.GarbageGrace = settings.GarbageGrace
 	for _, task := range []worker.Task{
@@ -74,8 +87,14 @@ func startHealer(d *local.Disk, settings Settings, requests *sweep.Requests) *he
 		{Name: "search for moved extents", Owner: fair.Collection, Step: gc.NewForeignFinder(finder).RunStep},
 		{Name: "garbage collection", Owner: fair.Collection, Step: collector.RunStep},
 		{Name: "transcoding", Step: transcode.New(d, transcodePolicy).RunStep},
+		{Name: "packing", Owner: fair.Move, Step: h.packer.RunPackingStep},
+		{Name: "compaction of packs", Owner: fair.Move, Step: h.packer.RunCompactionStep},
+		{Name: "members of damaged packs", Owner: fair.Repair, Step: h.packDamage.RunStep, Wakeup: h.packDamage.Wakeup},
 		{Name: "upload expiry", Owner: fair.Expiry, Step: h.expirer.RunExpiryStep},
 		{Name: "tombstone purge", Owner: fair.Purge, Step: h.expirer.RunPurgeStep},
+		{Name: "erasure of log segments", Owner: fair.System, Step: h.eraser.RunLogStep},
+		{Name: "search for superseded revisions", Owner: fair.Collection, Step: h.eraser.RunRecordStep},
+		{Name: "requested erasure", Step: h.eraser.ServeRequests},
 		{Name: "state of the set", Step: d.RunSetStateStep},
 		{Name: "progress measurement", Step: h.runProgressStep},
 	} {

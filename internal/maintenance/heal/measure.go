@@ -174,7 +174,9 @@ func (h *healer) getStatus() Status {
 		RemovedExtents:   h.collector.CountRemoved(),
 		ExpiredUploads:   h.expirer.ExpiredUploads.Load(),
 		PurgedTombstones: h.expirer.PurgedTombstones.Load(),
+		DeadAge:          h.eraser.GetDeadAge(),
 	}
+	status.Packs = h.packer.GetStats()
 	status.UnrepairableCount, status.Unrepairable = h.listUnrepairable()
 	return status
 }
@@ -186,6 +188,7 @@ func (h *healer) listUnrepairable() (count int, listed []UnrepairableObject) {
 			failures[entry.Key] = entry.Failure.Err
 		}
 	}
+	h.packDamage.ReplacePacks(failures)
 	return len(failures), ListFailedObjects(failures)
 }
 

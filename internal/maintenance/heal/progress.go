@@ -10,8 +10,8 @@ import (
 const (
 	// maxFraction is shown until the disk is healed, whatever the estimates say.
 	maxFraction = 0.99
-	// finalPollDuration is the time that the peers need to learn that the disk has caught up.
-	finalPollDuration = time.Second
+	// finalPollDuration is the mean time until the next poll, by which the peers learn that the disk has caught up.
+	finalPollDuration = 500 * time.Millisecond
 	// maxETA fits a time.Duration.
 	maxETA = 10 * 365 * 24 * time.Hour
 )

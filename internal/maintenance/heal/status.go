@@ -3,6 +3,7 @@ package heal
 import (
 	"time"
 
+	"skerry/internal/maintenance/pack"
 	"skerry/internal/maintenance/sweep"
 )
 
@@ -46,6 +47,7 @@ type Status struct {
 	Unrepairable      []UnrepairableObject `json:"unrepairable,omitempty"`
 	Sweep             sweep.Status         `json:"sweep"`
 	Space             SpaceStatus          `json:"space"`
+	Packs             pack.Stats           `json:"packs,omitzero"`
 }
 
 // UnrepairableObject is an object whose local shard could not be rebuilt.
@@ -64,4 +66,6 @@ type SpaceStatus struct {
 	RemovedExtents   uint64 `json:"removed_extents"`
 	ExpiredUploads   uint64 `json:"expired_uploads"`
 	PurgedTombstones uint64 `json:"purged_tombstones"`
+	// DeadAge is the longest time for which a log segment has held deleted content.
+	DeadAge time.Duration `json:"dead_age_ns,omitempty"`
 }

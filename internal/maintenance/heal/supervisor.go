@@ -13,7 +13,9 @@ import (
 
 	"skerry/internal/base/growing"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/maintenance/erase"
 	"skerry/internal/maintenance/local"
+	"skerry/internal/maintenance/pack"
 	"skerry/internal/maintenance/sweep"
 	"skerry/internal/object/codec"
 	"skerry/internal/storage/disk"
@@ -31,6 +33,10 @@ type Settings struct {
 	// TombstoneAge is the minimum age of a purged tombstone, and the minimum
 	// time between two purges of a set.
 	TombstoneAge time.Duration
+	// ErasureLimit is the time within which the content of a deleted object leaves the disks.
+	ErasureLimit time.Duration
+	// Packs has defaults of its own.
+	Packs pack.Policy
 }
 
 // ApplyDefaults returns s with the default of each field that is 0.
@@ -41,6 +47,8 @@ func (s Settings) ApplyDefaults() Settings {
 		GarbageGrace: cmp.Or(s.GarbageGrace, 30*time.Second),
 		UploadExpiry: cmp.Or(s.UploadExpiry, 7*day),
 		TombstoneAge: cmp.Or(s.TombstoneAge, time.Hour),
+		ErasureLimit: cmp.Or(s.ErasureLimit, 30*day),
+		Packs:        s.Packs,
 	}
 }
 
@@ -110,6 +118,23 @@ func (s *Supervisor) Status(set int) Status {
 func (s *Supervisor) HasLargeBacklog(set int) bool {
 	h := s.healers.At(set).Load()
 	return h != nil && h.hasLargeBacklog()
+}
+
+// AdvanceErasure calls erase.Eraser.Advance for this server's disk of set.
+func (s *Supervisor) AdvanceErasure(set int, request erase.Request) erase.Progress {
+	if h := s.healers.At(set).Load(); h != nil {
+		return h.eraser.Advance(request)
+	}
+	return erase.Progress{State: erase.Unreachable, Cause: "the disk is out of service"}
+}
+
+// CompactPacks is pack.Packer.CompactNow for this server's disk of set.
+func (s *Supervisor) CompactPacks(ctx context.Context, set int, bucket, keyPrefix string, reportProgress func(doneCount, totalCount int64)) error {
+	h := s.healers.At(set).Load()
+	if h == nil {
+		return fmt.Errorf("disk of set=%d: %w", set, disk.ErrOffline)
+	}
+	return h.packer.CompactNow(ctx, bucket, keyPrefix, reportProgress)
 }
 
 // SweepRequest selects what an on-demand sweep verifies.

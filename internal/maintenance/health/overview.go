@@ -14,6 +14,7 @@ type Overview struct {
 	SlowDisks         map[int]diskset.Mask `json:"slow_disks"`
 	Layout            LayoutStatus         `json:"layout"`
 	CriticalRackCount int                  `json:"critical_rack_count"`
+	Space             SpaceSummary         `json:"space"`
 }
 
 // NewOverview returns an Overview that shares memory with c.
@@ -22,7 +23,7 @@ func (c *ClusterStatus) NewOverview() *Overview {
 		State: c.State, ServerStates: map[string]ServerState{}, ProblemCounts: c.CountProblems(), Sets: c.Sets,
 		HealingDisks: map[int]diskset.Mask{}, SlowDisks: map[int]diskset.Mask{}, Layout: c.Layout, CriticalRackCount: len(c.Racks.CriticalRacks),
 	}
-	o.Layout.Moves = nil
+	o.Layout.Moves, o.Space = nil, c.Space
 	for _, server := range c.Servers {
 		o.ServerStates[server.Name] = server.State
 		if o.FirstOnlineServer == "" && server.State == ServerOnline {

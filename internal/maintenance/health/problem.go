@@ -39,6 +39,7 @@ const (
 	ProblemServerDraining     ProblemKind = "server_draining"
 	ProblemQuotaExceeded      ProblemKind = "quota_exceeded"
 	ProblemLifecycleFailing   ProblemKind = "lifecycle_failing"
+	ProblemEventsDelayed      ProblemKind = "events_delayed"
 	ProblemClientClockSkew    ProblemKind = "client_clock_skew"
 )
 
@@ -96,6 +97,7 @@ var problemClasses = []problemClass{
 	{kind: ProblemServerDraining, severity: Warning, listLimit: 12},
 	{kind: ProblemQuotaExceeded, severity: Warning, listLimit: 12},
 	{kind: ProblemLifecycleFailing, severity: Warning, listLimit: 3},
+	{kind: ProblemEventsDelayed, severity: Warning, listLimit: 12},
 	{kind: ProblemClientClockSkew, severity: Warning, listLimit: 12},
 }
 
@@ -129,6 +131,7 @@ func (c *ClusterStatus) diagnose() {
 		d.examineDisk(disk)
 	}
 	d.mergeObservedProblems(c.Servers)
+	d.examineEventBacklogs(c.ListEventBacklogs())
 	c.Problems = []Problem{}
 	for _, class := range problemClasses {
 		if class.degradesCluster && len(d[class.kind]) > 0 {

@@ -68,6 +68,7 @@ type ClusterStatus struct {
 	FailureTolerance int `json:"failure_tolerance"`
 	// Capacity covers only the disks in service.
 	Capacity
+	Space SpaceSummary `json:"space"`
 	// Problems has the most urgent first.
 	Problems []Problem    `json:"problems"`
 	Healing  HealSummary  `json:"healing"`
@@ -119,6 +120,8 @@ type ServerStatus struct {
 	Rack     string      `json:"rack,omitempty"`
 	// Moves are those that this server runs.
 	Moves []MoveProgress `json:"moves,omitempty"`
+	// EventBacklogs are those that this server delivers.
+	EventBacklogs []EventBacklog `json:"event_backlogs,omitempty"`
 	// LayoutEpoch and SetCount describe the layout that the server has.
 	LayoutEpoch uint64 `json:"layout_epoch,omitempty"`
 	SetCount    int    `json:"set_count,omitempty"`
@@ -174,6 +177,9 @@ type DiskStatus struct {
 	IndexBytes        uint64 `json:"index_bytes,omitempty"`
 	IndexMemoryBytes  uint64 `json:"index_memory_bytes,omitempty"`
 	IndexEvictedBytes uint64 `json:"index_evicted_bytes,omitempty"`
+	// StoredBytes is the size of the set's objects, versions and parts, and DeadLogBytes that of the deleted shards in this disk's log.
+	StoredBytes  uint64 `json:"stored_bytes"`
+	DeadLogBytes uint64 `json:"dead_log_bytes"`
 	Capacity
 	RecordCount  uint64        `json:"record_count"`
 	Reads        uint64        `json:"reads"`

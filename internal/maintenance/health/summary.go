@@ -52,6 +52,7 @@ func Summarize(layout *topology.Topology, servers []ServerStatus, now time.Time)
 	}
 	c.sumHealing()
 	c.sumCapacity()
+	c.Space = summarizeSpace(disksBySet)
 	c.Layout = c.summarizeLayout(layout)
 	c.Racks = c.summarizeRacks()
 	c.diagnose()

@@ -20,7 +20,9 @@ import (
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/pace"
+	"skerry/internal/object/pack"
 	"skerry/internal/object/reference"
+	"skerry/internal/storage/bodycache"
 	"skerry/internal/storage/disk"
 )
 
@@ -33,12 +35,15 @@ type Services struct {
 	Extents       *extentclient.Client
 	Reconstructor *extentrepair.Reconstructor
 	References    *reference.Tracker
+	Packs         *pack.Store
 	// ExpireUploads aborts the uploads of set that have received no part for maxIdle.
 	ExpireUploads func(ctx context.Context, set int, maxIdle time.Duration) (expiredCount int, err error)
 	// ResolveReceipts decides the interrupted completions of set.
 	ResolveReceipts func(ctx context.Context, set int) error
-	Pacer           *pace.Pacer
-	Logger          *slog.Logger
+	// BodyCache is nil if the server has no flash.
+	BodyCache *bodycache.Cache
+	Pacer     *pace.Pacer
+	Logger    *slog.Logger
 }
 
 // Disk is an open disk of this server.
@@ -67,10 +72,8 @@ func NewDisk(services Services, store *disk.Store) *Disk {
 // IsVoting reports whether the disk has caught up with the records of its set.
 func (d *Disk) IsVoting() bool { return d.Replicas.Status(d.Set.Index).Voting }
 
-// ThrottleSince pauses in proportion to the work that began at startTime.
-func (d *Disk) ThrottleSince(ctx context.Context, startTime time.Time) {
-	d.Pacer.Throttle(ctx, d.Set.Index, time.Since(startTime))
-}
+// BeginStep starts a step of the task that owns ctx.
+func (d *Disk) BeginStep(ctx context.Context) pace.Step { return d.Pacer.BeginStep(ctx, d.Set.Index) }
 
 // MakeKey returns the key of a record in the disk's set.
 func (d *Disk) MakeKey(name string) record.Key { return record.Key{Set: d.Set.Index, Name: name} }
@@ -104,23 +107,14 @@ func (d *Disk) SaveState(name string, value []byte) error {
 	return d.Store.SetState(name, append([]byte{stateFormatVersion}, value...))
 }
 
-// FindObjectName returns the name of the object record that a part record or an
+// FindObjectName returns the name of the object record that a part record, a version's row or an
 // extent's parent belongs to. That record inherits the extents of completed parts.
 func (d *Disk) FindObjectName(name string) (objectName string, canOwnExtents bool) {
 	parsed, isValid := recordname.Parse(name)
-	if isValid && parsed.Kind == recordname.KindPart {
+	if isValid && (parsed.Kind == recordname.KindPart || parsed.Kind == recordname.KindVersion) {
 		return d.References.LocateObject(parsed.Bucket, parsed.Key).Name, true
 	}
 	return name, isValid && parsed.Kind.GetProperties().HoldsData
-}
-
-// ListReferrers returns the names of the records that may reference an extent of parent.
-func (d *Disk) ListReferrers(parent []byte) []string {
-	objectName, canOwnExtents := d.FindObjectName(string(parent))
-	if !canOwnExtents {
-		return nil
-	}
-	return slices.Compact([]string{string(parent), objectName})
 }
 
 // HasExtents reports whether any of a record's revisions references extents.

@@ -22,6 +22,8 @@ const extentMapConcurrency = 8
 // ExtentMap lists the extents in the disk's set that any local revision of a record references.
 type ExtentMap struct {
 	Extents []extent.Extent
+	// PackNames has the records that own the extents of the packed revisions.
+	PackNames []string
 	// Err means that Extents lacks those of unreadable revisions.
 	Err error
 	// SizeErr is codec.ErrSizeMismatch for a revision whose extents are all listed, but lack bytes of the object.
@@ -48,6 +50,7 @@ func (d *Disk) ReadExtentMaps(ctx context.Context, names []string) []ExtentMap {
 		for _, revision := range recordRevisions {
 			extents, err := d.listExtents(ctx, revision)
 			extentMap.Extents = append(extentMap.Extents, extents...)
+			extentMap.PackNames = append(extentMap.PackNames, d.listPackNames(&revision.value)...)
 			extentMap.Err = errors.Join(extentMap.Err, err)
 			if err == nil && extentMap.SizeErr == nil {
 				extentMap.SizeErr = d.checkExtentSizes(revision.value)
@@ -58,6 +61,16 @@ func (d *Disk) ReadExtentMaps(ctx context.Context, names []string) []ExtentMap {
 		}
 	})
 	return extentMaps
+}
+
+func (d *Disk) listPackNames(value *record.Value) (names []string) {
+	for _, version := range value.ListVersions() {
+		stored, _ := codec.DecodeObject(version) // listExtents reports the error.
+		if packed := stored.FindPackRange(); packed != nil && packed.Pack.Set == d.Set.Index {
+			names = append(names, packed.GetRef().FormatName())
+		}
+	}
+	return names
 }
 
 // checkExtentSizes runs only on the first disk of a set. All disks have the same record, and status would
@@ -92,23 +105,28 @@ func (d *Disk) prefetchData(ctx context.Context, revisions [][]*extentMapRevisio
 	var values []*record.Value
 	for _, recordRevisions := range revisions {
 		for _, revision := range recordRevisions {
-			if codec.NeedsData(revision.value) {
+			if needsData(&revision.value) {
 				refs = append(refs, revision.ShardRef)
 				values = append(values, &revision.value)
 			}
 		}
 	}
 	for index, body := range d.Replicas.FetchBodies(ctx, d.Set.Index, refs) {
-		if value := values[index]; len(body) >= value.DataSize {
-			value.Data = body[:value.DataSize]
+		if value := values[index]; len(body) >= value.GetStoredSize() {
+			value.SetStoredData(body)
 		}
 	}
+}
+
+// needsData reports whether an extent map of value or of one of its entries is in the stored data.
+func needsData(value *record.Value) bool {
+	return slices.ContainsFunc(value.ListVersions(), codec.NeedsData)
 }
 
 // listExtents also adds its Data to revision.
 func (d *Disk) listExtents(ctx context.Context, revision *extentMapRevision) (extents []extent.Extent, err error) {
 	value := revision.value
-	if codec.NeedsData(value) && value.Data == nil {
+	if needsData(&value) && !value.HasData() {
 		// This read also uses the local shard, and reports why it fails.
 		value, err = d.Records.ReadRevision(ctx, d.MakeKey(revision.Key), revision.Record)
 	}
@@ -116,7 +134,10 @@ func (d *Disk) listExtents(ctx context.Context, revision *extentMapRevision) (ex
 		return nil, err
 	}
 	revision.value = value
-	extents, err = codec.ListExtents(revision.Key, value)
+	for _, version := range value.ListVersions() {
+		own, ownErr := codec.ListExtents(revision.Key, version)
+		extents, err = append(extents, own...), errors.Join(err, ownErr)
+	}
 	// During a move, the former parent's records keep the extents that are still there healed.
 	initialSet := d.References.LocateInitialSet(revision.Key)
 	return slices.DeleteFunc(extents, func(e extent.Extent) bool { return e.ResolveSet(initialSet) != d.Set.Index }), err

@@ -66,9 +66,16 @@ func (d *Disk) FindServingDisks() (serving diskset.Mask) {
 	return serving & d.Set.ResponsivePositions()
 }
 
-// RunSetStateStep reports the state of the set's disks to the pacer.
+// IsSetComplete reports whether every disk can store a shard, and no rebuild needs the disks' time.
+func (d *Disk) IsSetComplete() bool {
+	usable := d.FindServingDisks() & d.Set.WritablePositions() &^ d.FindLostDisks()
+	return usable == d.Set.AllPositions() && d.IsVoting()
+}
+
+// RunSetStateStep reports the state of the set's disks to the pacer, and the pacer's floor to the local disk.
 func (d *Disk) RunSetStateStep(context.Context) (time.Duration, error) {
-	d.Pacer.ObserveSet(d.Set.Index, pace.SetState{LostDiskCount: d.FindLostDisks().Count(), IsRotating: d.IsSetRotating()})
+	d.Pacer.ObserveSet(d.Set.Index, pace.SetState{LostDiskCount: d.FindLostDisks().Count(), IsRotating: d.IsSetRotating(), Disk: d.Store})
+	d.Store.SetHealingScale(d.Pacer.GetLimits().ComputeHealingScale())
 	return pace.SetStateInterval, nil
 }
 

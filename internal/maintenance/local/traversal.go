@@ -2,12 +2,8 @@ package local
 
 import (
 	"context"
-	"strings"
-	"time"
 
 	"skerry/internal/base/wire"
-	"skerry/internal/format/revisioned"
-	"skerry/internal/storage/disk"
 )
 
 // Traversal is the position of a task that visits a disk's names in order, one page at a time and
@@ -32,9 +28,9 @@ func (t *Traversal) GetNextName() string { return t.nextName }
 // VisitPage calls visit for the next page. That returns the start of the following one, or "" after the
 // last. An error repeats the page, so visit must skip an item that fails, and leave it to the next pass.
 func (t *Traversal) VisitPage(ctx context.Context, visit func(startName string) (nextName string, err error)) error {
-	startTime := time.Now()
+	step := t.disk.BeginStep(ctx)
 	nextName, err := visit(t.nextName)
-	t.disk.ThrottleSince(ctx, startTime)
+	step.Throttle()
 	if err != nil || nextName == t.nextName {
 		return err
 	}
@@ -44,26 +40,4 @@ func (t *Traversal) VisitPage(ctx context.Context, visit func(startName string) 
 		t.disk.Logger.Debug("the position of a traversal was not stored", "name", t.stateName, "cause", err)
 	}
 	return nil
-}
-
-// PageLimits bounds one ScanRecordPage.
-type PageLimits struct{ MaxScannedCount, MaxSelectedCount int }
-
-// ScanRecordPage returns the names from startName on that isSelected accepts, and the start of the next page or "".
-func ScanRecordPage(
-	store *disk.Store, startName string, limits PageLimits, isSelected func(name string, revisions []revisioned.Record) bool,
-) (names []string, nextName string, err error) {
-	scannedCount := 0
-	err = store.Scan(startName, "", func(name string, revisions []revisioned.Record) (string, bool) {
-		if scannedCount == limits.MaxScannedCount || len(names) == limits.MaxSelectedCount {
-			nextName = strings.Clone(name)
-			return "", false
-		}
-		scannedCount++
-		if isSelected(name, revisions) {
-			names = append(names, strings.Clone(name))
-		}
-		return "", true
-	})
-	return names, nextName, err
 }

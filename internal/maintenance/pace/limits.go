@@ -1,6 +1,9 @@
 package pace
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+)
 
 // Limits bounds the duty cycle. Equal values turn latency feedback off.
 type Limits struct {
@@ -22,6 +25,12 @@ func (l Limits) Validate() error {
 	}
 	return fmt.Errorf("duty cycle limits min=%v, max=%v: expected 0.01 <= min <= max <= 1",
 		l.MinDutyCycle, l.MaxDutyCycle)
+}
+
+// ComputeHealingScale returns the factor for the turns of healing on a hard disk, whose scheduler limits
+// a rebuild at any floor from the default on. See journal/rebuild-headroom.md.
+func (l Limits) ComputeHealingScale() float64 {
+	return math.Sqrt(l.MinDutyCycle / DefaultLimits().MinDutyCycle)
 }
 
 // clamp returns the nearest duty cycle within l.

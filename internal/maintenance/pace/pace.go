@@ -1,7 +1,7 @@
 // Package pace limits background work by its effect on client latency.
 //
-// All limits follow from a duty cycle. A worker that calls Throttle after each batch works for that
-// share of the time. A rebuild or a move instead runs continuously, at a rate that rises with it.
+// All limits follow from a duty cycle. A worker that throttles each Step uses that share
+// of the time. A rebuild or a move instead runs continuously, at a rate that rises with it.
 //
 // The duty cycle follows the latency of this server's requests, which shows a shortage of CPU or
 // network, and never falls below the floor. The time of a hard disk is divided by its scheduler.
@@ -66,6 +66,13 @@ func (p *Pacer) SetLimits(limits Limits) error {
 	return nil
 }
 
+// GetLimits returns the current limits.
+func (p *Pacer) GetLimits() Limits {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.limits
+}
+
 // Status returns the current limits and the server's duty cycle.
 func (p *Pacer) Status() Status {
 	p.mutex.Lock()
@@ -106,18 +113,17 @@ func (p *Pacer) WaitForCalibration(ctx context.Context, dutyCycle float64) {
 	}
 }
 
-// Throttle pauses a worker of set whose last batch took worked, or until ctx ends.
+// Throttle pauses a worker of set whose last batch took worked, all of which counts, or until ctx ends.
 func (p *Pacer) Throttle(ctx context.Context, set int, worked time.Duration) {
-	p.ThrottleToShare(ctx, worked, func() float64 { return p.DutyCycle(set) })
+	p.pauseWorker(ctx, worked, func() time.Duration { return worked }, func() float64 { return p.DutyCycle(set) })
 }
 
-// ThrottleToShare is Throttle for a worker that has its own duty cycle.
-func (p *Pacer) ThrottleToShare(ctx context.Context, worked time.Duration, getDutyCycle func() float64) {
+// pauseWorker sleeps until the cost is the duty cycle's share of the pause and the elapsed time before it.
+func (p *Pacer) pauseWorker(ctx context.Context, elapsed time.Duration, getCost func() time.Duration, getDutyCycle func() float64) {
 	startTime := time.Now()
-	p.recordWork(worked)
+	p.recordWork(elapsed)
 	for {
-		dutyCycle := getDutyCycle()
-		pause := min(maxPause, time.Duration(float64(worked)*(1-dutyCycle)/dutyCycle))
+		pause := min(maxPause, time.Duration(float64(getCost())/getDutyCycle())-elapsed)
 		remaining := pause - time.Since(startTime)
 		if remaining <= 0 || !clock.Sleep(ctx, min(remaining, controlInterval)) {
 			return

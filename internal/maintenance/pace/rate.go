@@ -17,7 +17,7 @@ const (
 	// byteRate is in extent bytes per second. The floor is 62 MB/s, or 7 TB in 31 h.
 	byteRate = 560_000_000
 	// rotatingByteRate makes the floor 280 MB/s, which is more than a hard disk transfers. Unless the
-	// operator lowers the floor, the disks' schedulers thus decide alone how fast a rebuild is.
+	// operator lowers the floor, the disks' schedulers thus decide how fast a rebuild is; see Limits.ComputeHealingScale.
 	rotatingByteRate = 2_520_000_000
 	// RecordCost is the number of extent bytes that are rebuilt in the time of one record.
 	RecordCost = byteRate / recordRate
@@ -28,8 +28,8 @@ const (
 	ByteBatchUnit = 256 << 10
 	// A batch costs a seek on each source, so on hard disks it transfers for at least as long.
 	rotatingRecordBatchSize = 512
-	rotatingBulkBatchSize   = 1024
-	// MaxBatchBytes holds four groups of three shards of 8 MiB parts. The scheduler splits it between clients' reads.
+	rotatingBulkBatchSize   = 2048
+	// MaxBatchBytes holds twelve shards of 8 MiB parts. The scheduler splits it between clients' reads.
 	MaxBatchBytes = 36 * ByteBatchUnit
 	// On flash a batch saves no seek, and its burst of decoding delays requests.
 	flashBatchBytes = 1 << 20

@@ -11,6 +11,8 @@ type SetState struct {
 	LostDiskCount int
 	// IsRotating means that reads cost seeks, so that batches must be large.
 	IsRotating bool
+	// Disk is this server's disk of the set.
+	Disk DiskTimeSource
 }
 
 // setPacing is what a Pacer keeps for one set. Sets share no disk, so each has its own budgets:

@@ -37,11 +37,12 @@ type measurement struct {
 
 func (e *Enforcer) measureBuckets(ctx context.Context) (delay time.Duration, err error) {
 	previous := e.current.Load()
-	next := &measurement{number: e.startedCount.Add(1), ledgers: map[string]*ledger{}, replaced: make(chan struct{}), listTime: time.Now().UnixMilli()}
-	limits, err := e.options.ListQuotas(ctx)
+	next := &measurement{number: e.startedCount.Add(1), ledgers: map[string]*ledger{}, replaced: make(chan struct{})}
+	limits, age, err := e.options.ListQuotas(ctx, previous.number == 0 || e.relistedNumber.Load() > previous.number)
 	if err != nil {
 		return 0, err
 	}
+	next.listTime = time.Now().Add(-age).UnixMilli()
 	// A new time makes idle disks store the ledgers again. After an overdue measurement, a change and its reversal may have been missed.
 	if next.limits = limits; time.Now().Before(previous.overdueTime) && maps.Equal(limits, previous.limits) {
 		next.listTime = previous.listTime
@@ -116,17 +117,20 @@ func (e *Enforcer) readUsages(ctx context.Context, limits map[string]int64, must
 	return usages, time.Since(started), err
 }
 
-// Refresh waits up to refreshTimeout for an exact measurement that starts after the call.
+// Refresh waits up to refreshTimeout for an exact measurement of the current quotas that starts after the call.
 func (e *Enforcer) Refresh(ctx context.Context) {
-	number := e.requestExactMeasurement()
+	var number uint64
+	for number <= e.startedCount.Load() { // It repeats if that measurement may have started before the store.
+		number = e.startedCount.Load() + 1
+		e.relistedNumber.Store(number)
+	}
+	e.requestExactMeasurement(number)
 	e.waitForMeasurement(ctx, number)
 }
 
-func (e *Enforcer) requestExactMeasurement() (number uint64) {
-	number = e.startedCount.Load() + 1
+func (e *Enforcer) requestExactMeasurement(number uint64) {
 	e.awaitedNumber.Store(number)
 	e.wakeup.Send()
-	return number
 }
 
 // WaitUntilLoaded asks the peers for their ledgers, and waits up to refreshTimeout for the first measurement.

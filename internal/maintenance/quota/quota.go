@@ -38,7 +38,10 @@ var (
 
 // Options are the dependencies of an Enforcer.
 type Options struct {
-	ListQuotas func(context.Context) (map[string]int64, error)
+	// ListQuotas returns the read-only limits by bucket, which may be cached for age unless mustBeCurrent.
+	ListQuotas func(ctx context.Context, mustBeCurrent bool) (limits map[string]int64, age time.Duration, err error)
+	// WatchQuotas registers a function to call when the cached limits change.
+	WatchQuotas func(notifyChange func())
 	// MeasureUsage may return the disks' cached counters unless mustBeCurrent.
 	MeasureUsage func(ctx context.Context, buckets []string, mustBeCurrent bool) (map[string]codec.Usage, error)
 	// CleanUpUploads starts to delete the parts of bucket that belong to no open upload.
@@ -61,7 +64,9 @@ type Enforcer struct {
 	running      sync.WaitGroup
 	// startedCount numbers the measurements, and awaitedNumber is the latest one that a caller waits for.
 	startedCount, awaitedNumber atomic.Uint64
-	waiterCount                 atomic.Int64
+	// relistedNumber is the latest measurement that must not use cached limits.
+	relistedNumber atomic.Uint64
+	waiterCount    atomic.Int64
 }
 
 // NewEnforcer registers its methods on t. It knows no quota until Start.
@@ -77,6 +82,7 @@ func NewEnforcer(t *transport.Transport, sets *quorum.Sets) *Enforcer {
 // Start begins the periodic measurements. While they fail, the last one stays in force.
 func (e *Enforcer) Start(options Options) {
 	e.options = options
+	options.WatchQuotas(e.wakeup.Send)
 	ctx, cancel := context.WithCancel(context.Background())
 	e.cancel = cancel
 	task := worker.Task{
@@ -212,7 +218,7 @@ func (e *Enforcer) reserveBytes(ctx context.Context, bucket string, size int64) 
 		if result.outcome == blockedByStoredBytes && current.number >= firstLaterNumber {
 			return result
 		}
-		e.requestExactMeasurement()
+		e.requestExactMeasurement(e.startedCount.Load() + 1)
 		e.waitForMeasurement(ctx, current.number+1)
 	}
 }

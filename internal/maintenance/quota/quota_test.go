@@ -17,6 +17,7 @@ import (
 	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/quota"
 	"skerry/internal/object"
+	"skerry/internal/object/bucketconfig"
 	"skerry/internal/object/multipart"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
@@ -396,5 +397,35 @@ func TestPartsOfADeletedBucketUseNoQuota(t *testing.T) {
 		require.NoError(t, f.putObject(1, "new", quotaBytes*3/4))
 		assert.ErrorIs(t, f.putObject(1, "excess", quotaBytes/4), quota.ErrExceeded)
 		assert.NoError(t, node.Uploads.AbortUpload(t.Context(), openUpload))
+	})
+}
+
+func TestServerInUseAppliesAnUnannouncedQuotaWithinTheBoundOfAConfiguration(t *testing.T) {
+	runQuotaTest(t, func(t *testing.T, f fixture) {
+		_, _, err := f.Nodes[1].Configurations.GetAccess(t.Context(), bucket)
+		require.NoError(t, err)
+		for round := range int64(8) {
+			require.NoError(t, f.Nodes[0].Buckets.SetQuota(t.Context(), bucket, new(1000+round)))
+			time.Sleep(bucketconfig.MaxAge)
+			assert.Equal(t, 1000+round, f.Nodes[1].Quotas.GetLimit(bucket))
+		}
+	})
+}
+
+func TestOlderPollDoesNotRestoreAQuota(t *testing.T) {
+	runQuotaTest(t, func(t *testing.T, f fixture) {
+		_, _, err := f.Nodes[1].Configurations.GetAccess(t.Context(), bucket)
+		require.NoError(t, err)
+		for round := range int64(8) {
+			f.setQuota(1000 + round)
+			for range 110 {
+				limits, _, err := f.Nodes[1].Configurations.ListQuotas(t.Context(), false)
+				require.NoError(t, err)
+				require.Equal(t, 1000+round, limits[bucket])
+				_, err = f.Nodes[2].Configurations.ListRevisions(t.Context(), recordname.KindCORS) // The watcher then has a recent scan to share.
+				require.NoError(t, err)
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -52,14 +51,14 @@ func (p *importPass) importChunk(ctx context.Context, chunk []*movedRecord) {
 	for len(chunk) > 0 {
 		batch := chunk[:min(len(chunk), p.selectBatchSize())]
 		chunk = chunk[len(batch):]
-		startTime := time.Now()
+		step := p.BeginStep(ctx)
 		worker.RunConcurrently(batch, len(batch), func(_ int, moved *movedRecord) {
 			moved.needsRelocation, moved.err = p.References.ImportRecord(ctx, moved.name, moved.body)
 			moved.body = record.KnownData{}
 		})
 		if slices.ContainsFunc(batch, func(moved *movedRecord) bool { return moved.err == nil }) {
 			p.progress.recordActivity()
-			p.throttleImports(ctx, len(batch), time.Since(startTime))
+			p.throttleImports(ctx, len(batch), step)
 		}
 	}
 }
@@ -75,8 +74,8 @@ func (p *importPass) fetchBodies(ctx context.Context, chunk []*movedRecord) {
 		}
 	}
 	for index, body := range p.Replicas.FetchBodies(ctx, p.Set.Index, revisions) {
-		if value, err := record.ParseValue(revisions[index].Record); err == nil && len(body) >= value.DataSize {
-			fetched[index].body = record.KnownData{Revision: value.Revision, Data: body[:value.DataSize]}
+		if value, err := record.ParseValue(revisions[index].Record); err == nil && len(body) >= value.GetStoredSize() {
+			fetched[index].body = record.KnownData{Revision: value.Revision, Data: body[:value.GetStoredSize()]}
 		}
 	}
 }
@@ -97,7 +96,7 @@ func (p *importPass) relocateRecords(ctx context.Context, records []*movedRecord
 			if err := p.checkReport(p.Replicas.Sets().Layout.Current(), p.move.Destination, p.destinationReport.Load()); err != nil {
 				return err
 			}
-			return p.relocateRecord(ctx, moved, p.newCopyThrottle(limits), streamBytes)
+			return p.relocateRecord(ctx, moved, p.newCopyThrottle(ctx, limits), streamBytes)
 		})
 	}
 	return relocations.Wait()

@@ -246,7 +246,7 @@ func (m *mover) findPass(ctx context.Context, layout *topology.Topology, move *t
 
 // finishMove removes a move from the layout, which lets the destination purge its tombstones and move its slots again.
 func (m *mover) finishMove(ctx context.Context, layout *topology.Topology, move *topology.Move) error {
-	startTime := time.Now()
+	step := m.BeginStep(ctx)
 	// Afterwards no server imports or lists the source's keys, however old its layout is.
 	if _, err := m.Replicas.FenceMove(ctx, move, layout.Epoch); err != nil {
 		return err
@@ -259,7 +259,7 @@ func (m *mover) finishMove(ctx context.Context, layout *topology.Topology, move 
 	}
 	_, err := m.layoutRecord.Update(ctx, func(draft *topology.Topology) error { return draft.RemoveMove(move.Number) })
 	// The drop ends the cached locks of the source. Short moves must not do that all the time.
-	m.ThrottleSince(ctx, startTime)
+	step.Throttle()
 	return err
 }
 

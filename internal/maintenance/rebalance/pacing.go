@@ -3,8 +3,8 @@ package rebalance
 import (
 	"context"
 	"math"
-	"time"
 
+	"skerry/internal/maintenance/pace"
 	"skerry/internal/object/reference"
 )
 
@@ -44,10 +44,10 @@ func (p *importPass) getDutyCycle() float64 {
 	return min(dutyCycle, p.destinationReport.Load().GetDutyCycle())
 }
 
-// throttleWork pauses so that the duration worked is the given share of the time.
-func (p *importPass) throttleWork(ctx context.Context, worked time.Duration, getShare func() float64) {
+// throttleWork pauses so that the cost of step is the given share of the time.
+func (p *importPass) throttleWork(ctx context.Context, step pace.Step, getShare func() float64) {
 	p.refreshDestinationReport(ctx, p.move.Destination)
-	p.Pacer.ThrottleToShare(ctx, worked, getShare)
+	step.ThrottleToShare(getShare)
 	if !p.IsSetRotating() {
 		p.Pacer.WaitForCalibration(ctx, p.getDutyCycle())
 	}
@@ -75,11 +75,11 @@ func (p *importPass) selectBatchSize() int {
 
 // throttleImports pauses only as far as batchSize exceeds the concurrency. If the duty cycle limited
 // both the size of a batch and its share of the time, the rate would fall with its square.
-func (p *importPass) throttleImports(ctx context.Context, batchSize int, worked time.Duration) {
+func (p *importPass) throttleImports(ctx context.Context, batchSize int, step pace.Step) {
 	if p.IsSetRotating() {
 		return
 	}
-	p.throttleWork(ctx, worked, func() float64 {
+	p.throttleWork(ctx, step, func() float64 {
 		dutyCycle := p.getDutyCycle()
 		return min(1, max(dutyCycle, computeConcurrency(dutyCycle)/float64(batchSize)))
 	})
@@ -87,7 +87,7 @@ func (p *importPass) throttleImports(ctx context.Context, batchSize int, worked 
 
 // newCopyThrottle paces the relocation of one record, at the byte rate of a rebuild. A copy
 // of one extent at a time also keeps its share of the time, which adapts it to a slow server.
-func (p *importPass) newCopyThrottle(limits passLimits) reference.AdmitCopy {
+func (p *importPass) newCopyThrottle(ctx context.Context, limits passLimits) reference.AdmitCopy {
 	admitBytes := func(ctx context.Context, size int64) {
 		p.refreshDestinationReport(ctx, p.move.Destination)
 		p.Pacer.WaitForBytes(ctx, p.Set.Index, p.getDutyCycle(), size)
@@ -96,10 +96,10 @@ func (p *importPass) newCopyThrottle(limits passLimits) reference.AdmitCopy {
 	if limits.streamBytes > 0 {
 		return admitBytes
 	}
-	resumedAt := time.Now()
+	step := p.BeginStep(ctx)
 	return func(ctx context.Context, size int64) {
-		p.throttleWork(ctx, time.Since(resumedAt), p.getDutyCycle)
+		p.throttleWork(ctx, step, p.getDutyCycle)
 		admitBytes(ctx, size)
-		resumedAt = time.Now()
+		step = p.BeginStep(ctx)
 	}
 }

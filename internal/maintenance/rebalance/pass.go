@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format/recordname"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/rebalance/rebalancepb"
 )
@@ -105,7 +106,7 @@ func (p *importPass) importPage(ctx context.Context) error {
 func (p *importPass) importEntries(ctx context.Context, names []string, isRepeated bool) (err error) {
 	var objectsOfParts []string
 	for _, name := range names {
-		if objectName, _ := p.FindObjectName(name); objectName != name {
+		if objectName, _ := p.FindObjectName(name); objectName != name && !recordname.IsRow(name) {
 			objectsOfParts = append(objectsOfParts, objectName)
 		}
 	}

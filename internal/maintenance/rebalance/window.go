@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"time"
 	"unique"
 	"unsafe"
 
@@ -56,13 +55,13 @@ type window struct {
 // scanPage adds one page of keys to the window.
 func (p *importPass) scanPage(ctx context.Context) error {
 	w := p.window
-	startTime := time.Now()
+	step := p.BeginStep(ctx)
 	entries, nextName, err := p.Records.ScanMove(ctx, p.move, w.endName, scanPageSize)
 	if err != nil {
 		return err
 	}
 	p.progress.recordActivity()
-	p.throttleWork(ctx, time.Since(startTime), p.getDutyCycle)
+	p.throttleWork(ctx, step, p.getDutyCycle)
 	for _, scanned := range entries {
 		entry := newExportedEntry(scanned.Key.Name, scanned.Value, scanned.Newest)
 		w.entries = append(w.entries, entry)

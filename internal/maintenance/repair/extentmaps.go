@@ -39,7 +39,7 @@ func (c *extentMapCache) loadRecords(ctx context.Context, shards []disk.ExtentIn
 	}
 	var names []string
 	for _, shard := range shards {
-		for _, name := range c.disk.ListReferrers(shard.Parent) {
+		for _, name := range c.disk.ListReferrers(shard) {
 			if _, isCached := c.extents[shard.ID]; !isCached && !c.isLoaded[name] {
 				c.isLoaded[name] = true
 				names = append(names, name)

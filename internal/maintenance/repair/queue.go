@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/base/worker"
+	"skerry/internal/format/recordname"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/repairqueue"
@@ -96,7 +97,9 @@ func (r *Repairer) repairRecordEntries(ctx context.Context, entries []repairqueu
 	slices.Sort(keys)
 	undecided := slices.DeleteFunc(r.Queue.List(repairqueue.Record), func(entry repairqueue.Entry) bool {
 		_, wasAttempted := slices.BinarySearch(keys, entry.Key)
-		return !wasAttempted || !entry.Failure.IsUnmarked || entry.IsInFlight()
+		// A row is marked although its commit may have failed. Its head then still has the version.
+		isRow := recordname.IsRow(entry.Key) && entry.Failure.Err != nil && !errors.Is(entry.Failure.Err, disk.ErrFull)
+		return !wasAttempted || !isRow && (!entry.Failure.IsUnmarked || entry.IsInFlight())
 	})
 	r.RecoverRecords(ctx, repairqueue.ListKeys(undecided))
 	return nil
@@ -151,7 +154,7 @@ func (r *Repairer) repairShardEntries(ctx context.Context, entries []repairqueue
 
 // queueReferrers passes a failed repair on to the shard's records, under whose names it can be listed.
 func (r *Repairer) queueReferrers(shard disk.ExtentInfo) (isQueued bool) {
-	for _, name := range r.ListReferrers(shard.Parent) {
+	for _, name := range r.ListReferrers(shard) {
 		if !r.Queue.Add(repairqueue.Item{Kind: repairqueue.Extents, Key: name}, repairqueue.SelectOne(shard.ID)) {
 			return false
 		}
@@ -168,14 +171,26 @@ func (r *Repairer) findParent(ctx context.Context, id disk.ExtentID) ([]byte, er
 	return r.Reconstructor.FetchParent(ctx, r.Set.Index, id)
 }
 
-// IsAbandoned reports whether the newest of revisions is an unmarked one whose writer has stopped.
-// A wrong clock only causes or postpones a recovery, which is safe at any time.
-func IsAbandoned(revisions []revisioned.Record) bool {
-	if len(revisions) == 0 || revisions[len(revisions)-1].Flags&revisioned.Marked != 0 {
+// IsUnsettled reports whether the newest of revisions is unmarked or has entries.
+func IsUnsettled(revisions []revisioned.Record) bool {
+	if len(revisions) == 0 || revisions[len(revisions)-1].Flags&(revisioned.Marked|revisioned.Versioned) == revisioned.Marked {
 		return false
 	}
-	value, err := record.ParseValue(revisions[len(revisions)-1])
-	return err != nil || time.Since(value.ModTime).Abs() > maxWriteDuration
+	newest := revisions[len(revisions)-1]
+	value, _ := record.ParseValue(newest) // An undecodable head has no entries.
+	return newest.Flags&revisioned.Marked == 0 || len(value.Head.GetEntries()) > 0
+}
+
+// IsAbandoned reports whether revisions are unsettled, and their writer may have stopped. That holds for a marked head
+// of any age: if its holder has failed, the usage would otherwise omit its entries until the next sweep.
+// A wrong clock only causes or postpones a recovery, which is safe at any time.
+func IsAbandoned(revisions []revisioned.Record) bool {
+	if !IsUnsettled(revisions) {
+		return false
+	}
+	newest := revisions[len(revisions)-1]
+	value, err := record.ParseValue(newest)
+	return err != nil || newest.Flags&revisioned.Marked != 0 || time.Since(value.ModTime).Abs() > maxWriteDuration
 }
 
 // RecoverRecords commits or supersedes the unmarked revisions of records, under their locks. A read

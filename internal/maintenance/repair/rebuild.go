@@ -182,7 +182,7 @@ func (b *Rebuilder) trackRecordCopy(records replica.Status) (isCopying bool) {
 }
 
 func (b *Rebuilder) advanceInspection(ctx context.Context, copiedRecordCount uint64) (isAtHead bool, err error) {
-	startTime := time.Now()
+	step := b.BeginStep(ctx)
 	page, err := b.inspection.readPage(ctx, b.Store)
 	if err != nil {
 		return false, err
@@ -190,7 +190,7 @@ func (b *Rebuilder) advanceInspection(ctx context.Context, copiedRecordCount uin
 	b.observeChanges(page.changes)
 	if page.next.isScanning {
 		b.markIncomplete()
-		b.ThrottleSince(ctx, startTime)
+		step.Throttle()
 	}
 	hasBacklog := b.repair != b.inspection
 	// The arrival of new records limits the work on them. A paced inspection might never reach the head,

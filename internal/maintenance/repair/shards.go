@@ -10,13 +10,14 @@ import (
 	"skerry/internal/extent"
 	extentrepair "skerry/internal/extent/repair"
 	"skerry/internal/maintenance/pace"
+	"skerry/internal/storage/container"
 )
 
 const (
 	// A batch is one request to each source, and one read there if its shards are adjacent.
 	maxBatchShards = 256
 	// batchConcurrency keeps the sources and the local disk busy at the same time, and lets
-	// batches share its flushes. That is a dozen being decoded, and two flushes of an idle hard disk.
+	// batches share its flushes. It bounds their memory, and covers 4 s of a rebuild at the peak load.
 	batchConcurrency = 26
 )
 
@@ -122,8 +123,9 @@ func splitIntoBatches(shards iter.Seq[*missingShard], getMaxBytes func() int64) 
 
 // findBatchEnd omits the last of at least two shards, and if possible its whole group of parts. A group
 // is adjacent on every source, so a boundary within it would cost each of them one more seek.
+// It omits less than half a group: a short batch costs every source a seek too.
 func findBatchEnd(shards []*missingShard) int {
-	for end := len(shards) - 1; end > 0; end-- {
+	for end := len(shards) - 1; end > max(0, len(shards)-1-container.GroupLength/2); end-- {
 		next := shards[end].extent
 		startsUpload := extent.GetDataID(next.ID) != extent.GetDataID(shards[end-1].extent.ID)
 		if startsUpload || next.StartsGroup {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"skerry/internal/extent"
+	"skerry/internal/storage/container"
 	"skerry/internal/storage/disk"
 )
 
@@ -32,5 +33,16 @@ func TestBatchesKeepGroupsOfPartsTogether(t *testing.T) {
 		}
 		assert.Equal(t, expectedSizes, actualSizes, expected)
 		assert.True(t, slices.Equal(shards, slices.Concat(batches...)), expected)
+	}
+}
+
+func TestBatchKeepsHalfAGroup(t *testing.T) {
+	var shards []*missingShard
+	for index := range 3 * container.GroupLength {
+		shards = append(shards, &missingShard{extent: extent.Extent{StartsGroup: index%container.GroupLength == 0}, size: 1})
+	}
+	const batchSize = container.GroupLength * 3 / 2
+	for batch := range splitIntoBatches(slices.Values(shards), func() int64 { return batchSize }) {
+		assert.Len(t, batch, batchSize)
 	}
 }

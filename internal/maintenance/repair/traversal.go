@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format/revisioned"
@@ -97,9 +98,13 @@ func (t traversal) readPage(ctx context.Context, store *disk.Store) (traversalPa
 }
 
 func (t traversal) scanIndex(store *disk.Store) (traversalPage, error) {
-	limits := local.PageLimits{MaxScannedCount: traversalPageSize, MaxSelectedCount: traversalPageSize}
-	hasExtents := func(_ string, revisions []revisioned.Record) bool { return local.HasExtents(revisions) }
-	names, nextName, err := local.ScanRecordPage(store, t.nextName, limits, hasExtents)
+	var names []string
+	nextName, err := store.ScanPage(t.nextName, traversalPageSize, func(name string, revisions []revisioned.Record) bool {
+		if local.HasExtents(revisions) {
+			names = append(names, strings.Clone(name))
+		}
+		return true
+	})
 	page := traversalPage{names: names, next: traversal{cursor: t.cursor, isScanning: nextName != "", nextName: nextName}}
 	if page.next.isScanning {
 		page.cost = traversalPageSize * scannedKeyCost

@@ -103,8 +103,14 @@ func (s *Sweeper) RunScheduledStep(ctx context.Context) (time.Duration, error) {
 		dueAfter = time.Duration(float64(dueAfter) * scheduledFraction * s.computeProgress(current.pass))
 	}
 	// A startTime in the future comes from a wrong clock, and must not suspend the sweep.
-	if elapsed := time.Since(current.startTime).Abs(); elapsed < dueAfter {
+	elapsed := time.Since(current.startTime).Abs()
+	if elapsed < dueAfter {
 		return min(dueAfter-elapsed, maxScheduleDelay), nil
+	}
+	// A hard disk's sweep would take a fifth of the time that it has for a peer's rebuild. That may
+	// never end, so a pass waits for it only within its cycle.
+	if elapsed < s.cycle && s.Store.IsRotating() && s.Set.RebuildingPositions() != 0 {
+		return votingPollInterval, nil
 	}
 	if current.pass.stage == stageDone {
 		return 0, s.updateSchedule(func(next *schedule) {
@@ -113,6 +119,9 @@ func (s *Sweeper) RunScheduledStep(ctx context.Context) (time.Duration, error) {
 			next.logEnd = s.Store.Head().Position
 		})
 	}
+	// A late pass has used half of the cycle's margin. A rebuild in the set still comes first.
+	lateAfter := dueAfter + time.Duration(float64(s.cycle)*(1-scheduledFraction)/2)
+	current.pass.isLate = time.Since(current.startTime) > lateAfter && s.FindLostDisks() == 0
 	for {
 		if err := s.advancePass(ctx, &current.pass); err != nil {
 			return 0, err

@@ -13,6 +13,7 @@ import (
 	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/maintenance/local"
+	"skerry/internal/maintenance/pace"
 	"skerry/internal/maintenance/repair"
 	"skerry/internal/storage/disk"
 )
@@ -23,6 +24,8 @@ const (
 	// stepBytes is the amount of verified data after which a step ends, so that
 	// the position is stored and the schedule consulted.
 	stepBytes = 64 << 20
+	// lateDutyFactor raises the duty cycle of a late pass. A full disk of 20 TB needs about 15% of its time for the default cycle.
+	lateDutyFactor = 3
 )
 
 type stage uint8
@@ -50,7 +53,13 @@ type pass struct {
 	endName     string
 	shardCursor string
 	cost        uint64
+	// isLate means that a scheduled pass is far behind its schedule. It is not stored.
+	isLate bool
+	// verifiedPacks belongs to a partial sweep, and is not stored.
+	verifiedPacks *nameSet
 }
+
+type nameSet map[string]bool
 
 func (p *pass) isPartial() bool { return p.endName != "" }
 
@@ -79,24 +88,34 @@ func (v *verifier) advancePass(ctx context.Context, p *pass) error {
 	}
 }
 
+func (v *verifier) throttleStep(step pace.Step, p *pass) {
+	step.ThrottleToShare(func() float64 {
+		dutyCycle := v.Pacer.DutyCycle(v.Set.Index)
+		if p.isLate && v.Store.IsRotating() {
+			return min(lateDutyFactor*dutyCycle, v.Pacer.Status().MaxDutyCycle)
+		}
+		return dutyCycle
+	})
+}
+
 // verifyIndex covers the blocks that no scan reads: archived changes, superseded rows and cached blocks.
-func (v *verifier) verifyIndex(ctx context.Context) error {
+func (v *verifier) verifyIndex(ctx context.Context, p *pass) error {
 	paths, err := v.Store.ListIndexTables()
 	for index := 0; err == nil && index < len(paths); index++ {
-		startTime := time.Now()
+		step := v.BeginStep(ctx)
 		err = cmp.Or(v.Store.VerifyIndexTable(paths[index]), ctx.Err())
-		v.ThrottleSince(ctx, startTime)
+		v.throttleStep(step, p)
 	}
 	return err
 }
 
 func (v *verifier) verifyLogPage(ctx context.Context, p *pass) error {
 	if p.logPosition == 0 {
-		if err := v.verifyIndex(ctx); err != nil {
+		if err := v.verifyIndex(ctx, p); err != nil {
 			return err
 		}
 	}
-	defer v.ThrottleSince(ctx, time.Now())
+	defer v.throttleStep(v.BeginStep(ctx), p)
 	result, err := v.Store.VerifyLog(ctx, p.logPosition, stepBytes)
 	if err == nil {
 		err = v.verifyInlineShards(ctx, p, local.RemoveDuplicates(result.SuspectKeys))
@@ -143,7 +162,7 @@ func (v *verifier) countVerified(p *pass, size int64) {
 }
 
 func (v *verifier) verifyRecordPage(ctx context.Context, p *pass) error {
-	defer v.ThrottleSince(ctx, time.Now())
+	defer v.throttleStep(v.BeginStep(ctx), p)
 	pageEnd, err := v.Replicas.Compare(ctx, v.Set.Index, p.nextName)
 	if err != nil {
 		return err
@@ -157,6 +176,8 @@ func (v *verifier) verifyRecordPage(ctx context.Context, p *pass) error {
 		names = append(names, name)
 		if repair.IsAbandoned(revisions) {
 			abandoned = append(abandoned, name)
+		} else if rowName, isStray := v.FindStrayRow(name, revisions); isStray {
+			abandoned = append(abandoned, rowName)
 		}
 		return "", true
 	})
@@ -193,11 +214,14 @@ func (v *verifier) verifyExtentPage(ctx context.Context, p *pass) error {
 		return err
 	}
 	for batch := range slices.Chunk(names, local.ExtentMapBatchSize) {
-		startTime := time.Now()
+		step := v.BeginStep(ctx)
 		extentMaps := v.ReadExtentMaps(ctx, batch)
-		v.ThrottleSince(ctx, startTime)
+		v.throttleStep(step, p)
 		for index, name := range batch {
 			if err := v.verifyExtents(ctx, p, name, extentMaps[index]); err != nil {
+				return err
+			}
+			if err := v.verifyPacks(ctx, p, extentMaps[index].PackNames); err != nil {
 				return err
 			}
 		}
@@ -210,6 +234,28 @@ func (v *verifier) verifyExtentPage(ctx context.Context, p *pass) error {
 		p.stage = stageDone
 	default:
 		p.stage = stageShards
+	}
+	return nil
+}
+
+// verifyPacks lets a partial sweep cover its packed objects. A full one reaches the records of the packs by itself.
+func (v *verifier) verifyPacks(ctx context.Context, p *pass, names []string) error {
+	// The members of a pack are mostly neighbours, so forgetting the packs repeats little.
+	const maxVerifiedPackCount = 1 << 16
+	if !p.isPartial() || len(names) == 0 {
+		return nil
+	}
+	if p.verifiedPacks == nil || len(*p.verifiedPacks) >= maxVerifiedPackCount {
+		p.verifiedPacks = &nameSet{}
+	}
+	for _, name := range names {
+		if (*p.verifiedPacks)[name] {
+			continue
+		}
+		if err := v.verifyExtents(ctx, p, name, v.ReadExtentMaps(ctx, []string{name})[0]); err != nil {
+			return err
+		}
+		(*p.verifiedPacks)[name] = true
 	}
 	return nil
 }
@@ -244,13 +290,13 @@ func (v *verifier) checkShard(ctx context.Context, p *pass, e extent.Extent) err
 }
 
 func (v *verifier) verifyShardPage(ctx context.Context, p *pass) error {
-	defer v.ThrottleSince(ctx, time.Now())
+	defer v.throttleStep(v.BeginStep(ctx), p)
 	result, err := v.Shards().VerifyShards(ctx, p.shardCursor, stepBytes)
 	if err != nil {
 		return err
 	}
 	for _, shard := range result.Damaged {
-		for _, name := range v.ListReferrers(shard.Parent) {
+		for _, name := range v.ListReferrers(shard) {
 			if err := v.repairer.ReportExtents(ctx, name, repairqueue.SelectOne(shard.ID)); err != nil {
 				return err
 			}

@@ -8,6 +8,7 @@ package transcode
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"skerry/internal/base/clock"
@@ -69,15 +70,20 @@ func New(d *local.Disk, policy Policy) *Transcoder {
 
 // RunStep transcodes the objects of one page of the index. One that fails is left to the next pass.
 func (t *Transcoder) RunStep(ctx context.Context) (time.Duration, error) {
-	if !t.isSpaceNeeded() || !t.isSetComplete() {
+	if !t.isSpaceNeeded() || !t.IsSetComplete() {
 		return idleInterval, nil
 	}
 	ctx = fair.WithOwner(ctx, fair.Move)
-	startTime := time.Now()
-	limits := local.PageLimits{MaxScannedCount: pageSize, MaxSelectedCount: local.ExtentMapBatchSize}
-	names, nextName, err := local.ScanRecordPage(t.Store, t.scan.GetNextName(), limits, t.isCandidate)
+	step := t.BeginStep(ctx)
+	var names []string
+	nextName, err := t.Store.ScanPage(t.scan.GetNextName(), pageSize, func(name string, revisions []revisioned.Record) bool {
+		if t.isCandidate(name, revisions) {
+			names = append(names, strings.Clone(name))
+		}
+		return len(names) < local.ExtentMapBatchSize
+	})
 	extentMaps := t.ReadExtentMaps(ctx, names)
-	t.ThrottleSince(ctx, startTime)
+	step.Throttle()
 	if err != nil {
 		return 0, err
 	}
@@ -86,12 +92,12 @@ func (t *Transcoder) RunStep(ctx context.Context) (time.Duration, error) {
 		if !t.canShrink(extents) || !t.reserveSpace(ctx, extent.SumSizes(extents)) {
 			continue
 		}
-		for !t.isSetComplete() {
+		for !t.IsSetComplete() {
 			if !clock.Sleep(ctx, idleInterval) {
 				return 0, ctx.Err()
 			}
 		}
-		err := t.References.TranscodeObject(ctx, name, t.newCopyThrottle())
+		err := t.References.TranscodeObject(ctx, name, t.newCopyThrottle(ctx))
 		if ctx.Err() != nil {
 			return 0, ctx.Err()
 		}
@@ -112,12 +118,6 @@ func (t *Transcoder) RunStep(ctx context.Context) (time.Duration, error) {
 func (t *Transcoder) isSpaceNeeded() bool {
 	stats := t.Store.Stats()
 	return float64(stats.CapacityBytes-stats.FreeBytes) >= t.policy.MinUsedRatio*float64(stats.CapacityBytes)
-}
-
-// isSetComplete reports whether every disk can store a shard, and no rebuild needs the disks' time.
-func (t *Transcoder) isSetComplete() bool {
-	usable := t.FindServingDisks() & t.Set.WritablePositions() &^ t.FindLostDisks()
-	return usable == t.Set.AllPositions() && t.IsVoting()
 }
 
 func (t *Transcoder) isCandidate(name string, revisions []revisioned.Record) bool {
@@ -165,17 +165,10 @@ func (t *Transcoder) hasSpaceFor(size int64) bool {
 	return hasSpace(stats.CapacityBytes, stats.FreeBytes) && !slices.ContainsFunc(t.Replicas.ListDiskReports(t.Set.Index), isShort)
 }
 
-func (t *Transcoder) newCopyThrottle() reference.AdmitCopy {
-	resumedAt := time.Now()
+func (t *Transcoder) newCopyThrottle(ctx context.Context) reference.AdmitCopy {
+	step := t.BeginStep(ctx)
 	return func(ctx context.Context, _ int64) {
-		t.throttleSince(ctx, resumedAt)
-		resumedAt = time.Now()
+		step.ThrottleToShare(func() float64 { return t.Pacer.DutyCycle(t.Set.Index) * min(1, copiesPerSet/float64(t.Set.DiskCount)) })
+		step = t.BeginStep(ctx)
 	}
-}
-
-// throttleSince pauses in proportion to the work that began at startTime.
-func (t *Transcoder) throttleSince(ctx context.Context, startTime time.Time) {
-	t.Pacer.ThrottleToShare(ctx, time.Since(startTime), func() float64 {
-		return t.Pacer.DutyCycle(t.Set.Index) * min(1, copiesPerSet/float64(t.Set.DiskCount))
-	})
 }

@@ -8,12 +8,12 @@ import (
 	"strings"
 )
 
-// GetAuthorID returns the ID under which a stored document names key as its author.
-func (s *KeyStore) GetAuthorID(key *Key) string {
-	if key.IsRoot {
-		return s.computeRootAuthorID(key)
+// GetAuthorID returns the ID under which a stored document names caller as its author.
+func (s *KeyStore) GetAuthorID(caller Caller) string {
+	if caller.Key != nil && caller.Key.IsRoot {
+		return s.computeRootAuthorID(caller.Key)
 	}
-	return key.ID
+	return caller.GetOwnerID()
 }
 
 // computeRootAuthorID covers the secret, because an operator may use the ID of a root key again.
@@ -23,16 +23,24 @@ func (s *KeyStore) computeRootAuthorID(root *Key) string {
 	return fmt.Sprintf("%s%x", rootIDPrefix, mac.Sum(nil)[:8])
 }
 
-// CheckAuthor returns the error of LookupKey for the key that has authorID. A root key that the configuration lacks is unknown.
-func (s *KeyStore) CheckAuthor(ctx context.Context, authorID string) error {
-	id := authorID
+// FindAuthor is LookupKey for the key or role that has authorID. A role's Session has no other field.
+func (s *KeyStore) FindAuthor(ctx context.Context, authorID string) (Caller, error) {
+	if strings.HasPrefix(authorID, roleIDPrefix) {
+		role, err := s.lookUpRoleID(ctx, authorID)
+		return Caller{Session: &Session{Role: role}}, err
+	}
+	key, err := s.LookupKey(ctx, s.findAuthorKeyID(authorID))
+	return Caller{Key: key}, err
+}
+
+// findAuthorKeyID returns an unknown ID for a root key that the configuration lacks.
+func (s *KeyStore) findAuthorKeyID(authorID string) string {
 	if strings.HasPrefix(authorID, rootIDPrefix) {
 		for _, root := range s.roots {
 			if s.computeRootAuthorID(root) == authorID {
-				id = root.ID
+				return root.ID
 			}
 		}
 	}
-	_, err := s.LookupKey(ctx, id)
-	return err
+	return authorID
 }

@@ -45,7 +45,7 @@ func (s *KeyStore) RewriteTable(ctx context.Context, afterRead func()) error {
 func (s *KeyStore) AddKeys(ctx context.Context, count, descriptionBytes int, expires time.Time) error {
 	added := table{}
 	for range count {
-		key := &Key{ID: s.store.keyring.generateID(), Role: ReadOnly, Description: strings.Repeat("x", descriptionBytes), Expires: expires}
+		key := &Key{ID: s.store.keyring.generateID(keyIDPrefix), Role: ReadOnly, Description: strings.Repeat("x", descriptionBytes), Expires: expires}
 		added[key.ID] = key
 	}
 	return s.store.writeTable(ctx, added)
@@ -55,4 +55,9 @@ func (s *KeyStore) AddKeys(ctx context.Context, count, descriptionBytes int, exp
 func (s *KeyStore) CountTableEntries(ctx context.Context) (int, error) {
 	keys, err := s.store.readTable(ctx)
 	return len(keys), err
+}
+
+// IssueForeignCredentials returns those of a cluster with another ID key.
+func IssueForeignCredentials() (*Credentials, error) {
+	return sealSession(&Session{Role: &IAMRole{ID: keyring{idSigner: idSigner("foreign")}.generateID(roleIDPrefix)}})
 }

@@ -9,16 +9,17 @@ import (
 	"slices"
 )
 
-// A key ID is a prefix, random base32 characters and a truncated MAC of both. The
+// The ID of a key or a role is a prefix, random base32 characters and a truncated MAC of both. The
 // MAC lets a server reject an ID that the cluster never issued without any I/O.
 const (
-	idPrefix     = "SK"
+	keyIDPrefix  = "SK"
+	roleIDPrefix = "AROA"
 	idBodyLength = 13
 	idLength     = 20
 	secretLength = 40
 )
 
-var idPattern = regexp.MustCompile(`^` + idPrefix + `[A-Z2-7]+$`)
+var idPattern = regexp.MustCompile(`^(` + keyIDPrefix + `|` + roleIDPrefix + `)[A-Z2-7]+$`)
 
 func hasIDSyntax(id string) bool { return len(id) == idLength && idPattern.MatchString(id) }
 
@@ -35,8 +36,8 @@ func (s idSigner) verifyID(id string) bool {
 	return len(id) == idLength && hmac.Equal([]byte(id), []byte(s.signID(id[:idBodyLength])))
 }
 
-func (k keyring) generateID() string {
-	return k.idSigner.signID((idPrefix + rand.Text())[:idBodyLength])
+func (k keyring) generateID(prefix string) string {
+	return k.idSigner.signID((prefix + rand.Text())[:idBodyLength])
 }
 
 // verifyID accepts every ID that a server may issue now. It rejects the IDs of format version 1

@@ -1,4 +1,4 @@
-// Package access stores access keys and decides what each may do.
+// Package access stores access keys and roles, issues temporary credentials, and decides what each may do.
 package access
 
 import (
@@ -93,6 +93,10 @@ type Key struct {
 	Policy      *policy.Policy // if not nil, further limits Role and Buckets
 	IsRoot      bool           // defined in the configuration; only a rotation revokes it
 
+	// iamRole marks an entry of the key table that is a role and no key. KeyStore returns no such Key.
+	iamRole *IAMRole
+	// target does the same for a destination of events.
+	target *Target
 	// unknownFields are the optional fields of a newer release, which a rewrite preserves.
 	unknownFields []byte
 }

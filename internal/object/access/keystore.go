@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"skerry/internal/base/lru"
 	"skerry/internal/base/stall"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
@@ -48,7 +50,7 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// KeyStore manages the root key of the configuration and the keys stored in the cluster.
+// KeyStore manages the root key of the configuration, and the keys and roles stored in the cluster.
 type KeyStore struct {
 	roots   table
 	store   *store
@@ -66,6 +68,8 @@ type KeyStore struct {
 	snapshot        atomic.Pointer[snapshot]
 	attemptCount    atomic.Uint64 // refresh attempts started
 	refreshRequests chan struct{}
+
+	sessions *lru.Cache[string, *Credentials] // by token
 }
 
 // NewKeyStore returns a running KeyStore. It performs no I/O until a stored key is used.
@@ -93,6 +97,7 @@ func NewKeyStore(options Options) (*KeyStore, error) {
 		logger:          options.Logger,
 		cancel:          cancel,
 		refreshRequests: make(chan struct{}, 1),
+		sessions:        lru.New[string, *Credentials](sessionCacheBytes, nil),
 	}
 	for id, root := range roots {
 		if id != options.CurrentRootID {
@@ -115,6 +120,11 @@ func (s *KeyStore) CreateKey(ctx context.Context, request CreateRequest) (*Key, 
 	if err := request.validate(); err != nil {
 		return nil, fmt.Errorf("%w: %v", ErrInvalidKey, err)
 	}
+	if request.Policy != nil && request.Policy.NeedsVersion5() {
+		if err := s.store.keyring.gate.Require(format.Version5, "an action or a condition of this policy"); err != nil {
+			return nil, err
+		}
+	}
 	keys, err := s.store.readTable(ctx)
 	if err != nil {
 		return nil, err
@@ -125,7 +135,7 @@ func (s *KeyStore) CreateKey(ctx context.Context, request CreateRequest) (*Key, 
 		Policy: request.Policy, Expires: request.Expires.Truncate(time.Second),
 	}
 	for isUsed := true; isUsed; {
-		key.ID = s.store.keyring.generateID()
+		key.ID = s.store.keyring.generateID(keyIDPrefix)
 		_, isUsed = keys[key.ID]
 	}
 	keys[key.ID] = key
@@ -150,7 +160,7 @@ func (s *KeyStore) RevokeKey(ctx context.Context, id string) error {
 		return err
 	}
 	key, found := keys[id]
-	if !found {
+	if !found || strings.HasPrefix(id, roleIDPrefix) || key != nil && key.target != nil {
 		return ErrUnknownKey
 	}
 	if err := s.store.writeTable(ctx, table{id: nil}); err != nil {
@@ -170,7 +180,7 @@ func (s *KeyStore) ListKeys(ctx context.Context) ([]*Key, error) {
 	s.addRootKeys(keys)
 	var listed []*Key
 	for _, key := range keys {
-		if key != nil {
+		if key != nil && key.iamRole == nil && key.target == nil {
 			redacted := *key
 			redacted.Secret = ""
 			listed = append(listed, &redacted)

@@ -3,9 +3,11 @@ package access
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/base/fair"
 	"skerry/internal/base/stall"
 )
 
@@ -36,25 +38,32 @@ type snapshot struct {
 // LookupKey returns the key with the given ID, ErrUnknownKey, or ErrUnavailable.
 // It takes no lock and performs no I/O while the cached table is fresh.
 func (s *KeyStore) LookupKey(ctx context.Context, id string) (*Key, error) {
-	if root, isRoot := s.roots[id]; isRoot && !s.IsRevocable(root) {
+	if root, isRoot := s.roots[id]; isRoot && !s.isRevocable(root) {
 		if key, found := s.snapshot.Load().keys[id]; found && key == nil {
 			return nil, ErrUnknownKey
 		}
 		return root, nil
 	}
-	key, err := s.lookUpStoredKey(ctx, id)
+	key, err := s.lookUpEntry(ctx, id)
+	if err == nil && key.Role == 0 {
+		return nil, ErrUnknownKey // The entry belongs to a role or a target.
+	}
 	if err == nil && s.HasExpired(key.Expires) {
 		return nil, fmt.Errorf("%w: it has expired", ErrUnknownKey)
 	}
 	return key, err
 }
 
+// GetTime returns the cluster's time, which one wrong clock does not affect.
+func (s *KeyStore) GetTime() time.Time { return s.getTime() }
+
 // HasExpired reports whether the cluster's time has reached expiry, which is zero for never.
 func (s *KeyStore) HasExpired(expiry time.Time) bool {
 	return !expiry.IsZero() && !s.getTime().Before(expiry)
 }
 
-func (s *KeyStore) lookUpStoredKey(ctx context.Context, id string) (*Key, error) {
+// lookUpEntry takes the ID of a key or a role, or the name of a role after roleNamePrefix.
+func (s *KeyStore) lookUpEntry(ctx context.Context, id string) (*Key, error) {
 	arrival, lastEarlierAttempt := s.stalls.ReadInstant(), s.attemptCount.Load()
 	for {
 		current := s.snapshot.Load()
@@ -79,6 +88,7 @@ func (s *KeyStore) lookUpStoredKey(ctx context.Context, id string) (*Key, error)
 			return key, nil // age is wrong, because the wall clock was set back.
 		}
 		s.requestRefresh()
+		fair.ReleasePermit(ctx)
 		var monitorDeadline <-chan time.Time
 		if isMonitor {
 			monitorDeadline = time.After(monitorTimeout - s.stalls.ReadInstant().Sub(arrival))
@@ -97,6 +107,9 @@ func (s *KeyStore) lookUpStoredKey(ctx context.Context, id string) (*Key, error)
 
 // mayBeStored reports whether a newer table than current could hold id, which current lacks.
 func (s *KeyStore) mayBeStored(id string, current *snapshot) bool {
+	if strings.HasPrefix(id, roleNamePrefix) || strings.HasPrefix(id, targetNamePrefix) {
+		return true
+	}
 	// The IDs of a retired cluster secret fail verifyID. They were issued before this process
 	// started without that secret, so its first successful read returns all of them.
 	if current.readAt.IsZero() {
@@ -151,6 +164,8 @@ func (s *KeyStore) readSnapshot(ctx context.Context, previous *snapshot) *snapsh
 	// A revocation that has reached only a minority of the copies must not be forgotten.
 	next.keys.keepRevocations(previous.keys)
 	s.addRootKeys(next.keys)
+	next.keys.addRoleNames()
+	next.keys.addTargetNames()
 	if previous.err != nil {
 		s.logger.Info("stored access keys are readable again")
 	}

@@ -30,9 +30,9 @@ func (s *KeyStore) addRootKeys(keys table) {
 	}
 }
 
-// IsRevocable reports whether key can be revoked while this server runs, so that its lookup needs a recent key table.
+// isRevocable reports whether key can be revoked while this server runs, so that its lookup needs a recent key table.
 // A rotation does not wait for a removed server that is unreachable.
-func (s *KeyStore) IsRevocable(key *Key) bool {
+func (s *KeyStore) isRevocable(key *Key) bool {
 	return !key.IsRoot || key == s.previousRoot || s.isServerRemoved != nil && s.isServerRemoved()
 }
 

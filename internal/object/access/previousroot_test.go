@@ -10,6 +10,7 @@ import (
 	"skerry/internal/config"
 	"skerry/internal/object/access"
 	"skerry/internal/testutil/testnode"
+	"skerry/internal/testutil/testobject"
 )
 
 func TestRetirementRevokesThePreviousRootKey(t *testing.T) {
@@ -96,15 +97,15 @@ func TestRootKeyIsNoAuthorAfterItsRetirement(t *testing.T) {
 	runClusterTest(t, func(t *testing.T, cluster *testnode.Cluster, _ *access.Key) {
 		root, err := cluster.Nodes[0].Keys.LookupKey(t.Context(), testnode.AccessKey)
 		require.NoError(t, err)
-		authorID := cluster.Nodes[0].Keys.GetAuthorID(root)
-		require.NoError(t, cluster.Nodes[1].Keys.CheckAuthor(t.Context(), authorID))
+		authorID := cluster.Nodes[0].Keys.GetAuthorID(access.Caller{Key: root})
+		require.NoError(t, testobject.GetError(cluster.Nodes[1].Keys.FindAuthor(t.Context(), authorID)))
 		retireRootKey(t, cluster, 0, 1, 2, 3)
-		require.ErrorIs(t, cluster.Nodes[1].Keys.CheckAuthor(t.Context(), authorID), access.ErrUnknownKey)
+		require.ErrorIs(t, testobject.GetError(cluster.Nodes[1].Keys.FindAuthor(t.Context(), authorID)), access.ErrUnknownKey)
 
 		reused := *cluster.Config
 		reused.AccessKey, reused.PreviousRootKey = testnode.AccessKey, nil
 		cluster.Config = &reused
 		cluster.Restart(1)
-		require.ErrorIs(t, cluster.Nodes[1].Keys.CheckAuthor(t.Context(), authorID), access.ErrUnknownKey)
+		require.ErrorIs(t, testobject.GetError(cluster.Nodes[1].Keys.FindAuthor(t.Context(), authorID)), access.ErrUnknownKey)
 	})
 }

@@ -14,8 +14,8 @@ import (
 	"skerry/internal/object/access/policy"
 )
 
-// table maps the ID of each stored key to the key, or to nil from its revocation until its purge.
-// Keys are immutable and IDs are never reused, so copies merge in any order.
+// table maps the ID of each stored key, role or target to its entry, or to nil from its revocation until its purge.
+// Entries are immutable and IDs are never reused, so copies merge in any order.
 type table map[string]*Key
 
 // merge adds the entries of other to t and reports whether t changed.
@@ -79,6 +79,14 @@ func (t table) encode() ([]byte, error) {
 			message.RevokedIds = append(message.RevokedIds, id)
 			continue
 		}
+		if key.iamRole != nil {
+			message.Roles = append(message.Roles, encodeRole(key))
+			continue
+		}
+		if key.target != nil {
+			message.Targets = append(message.Targets, encodeTarget(key))
+			continue
+		}
 		stored := &accesspb.Key{
 			Id:                 id,
 			Secret:             string(key.Secret),
@@ -118,8 +126,31 @@ func decodeTable(encoded []byte) (table, error) {
 			t[stored.Id].Expires = time.Unix(stored.ExpiresUnixSeconds, 0)
 		}
 	}
+	for _, stored := range message.Roles {
+		t[stored.Id] = decodeRole(stored)
+	}
+	for _, stored := range message.Targets {
+		t[stored.Id] = decodeTarget(stored)
+	}
 	for _, id := range message.RevokedIds {
 		t[id] = nil
 	}
 	return t, nil
+}
+
+func encodeRole(entry *Key) *accesspb.Role {
+	role := entry.iamRole
+	stored := &accesspb.Role{
+		Id: role.ID, Name: role.Name, TokenKey: []byte(role.tokenKey), Policy: role.Policy.Document(), Trust: role.Trust.Document(),
+		MaxDurationSeconds: int64(role.MaxDuration / time.Second), Description: []byte(role.Description), CreatedUnixSeconds: role.Created.Unix(),
+	}
+	stored.ProtoReflect().SetUnknown(entry.unknownFields)
+	return stored
+}
+
+func decodeRole(stored *accesspb.Role) *Key {
+	return &Key{ID: stored.Id, unknownFields: stored.ProtoReflect().GetUnknown(), iamRole: &IAMRole{
+		ID: stored.Id, Name: stored.Name, tokenKey: Secret(stored.TokenKey), Policy: policy.Load(stored.Policy), Trust: policy.LoadTrust(stored.Trust),
+		MaxDuration: time.Duration(stored.MaxDurationSeconds) * time.Second, Description: string(stored.Description), Created: time.Unix(stored.CreatedUnixSeconds, 0),
+	}}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -73,12 +74,12 @@ func TestKeyringDependsOnTheClusterSecret(t *testing.T) {
 				decrypted, err := reader.decryptTable(encrypted)
 				require.NoError(t, err)
 				assert.Equal(t, newTestTable(), decrypted)
-				assert.True(t, reader.verifyID(writer.generateID()))
+				assert.True(t, reader.verifyID(writer.generateID(keyIDPrefix)))
 			}
 			_, err = foreign.decryptTable(encrypted)
 			assert.ErrorIs(t, err, ErrWrongSecret)
 		}
-		assert.False(t, own.verifyID(foreign.generateID()))
+		assert.False(t, own.verifyID(foreign.generateID(keyIDPrefix)))
 		assert.False(t, own.verifyID(""))
 	}
 }
@@ -107,13 +108,36 @@ func TestTableAndIDOfFormatVersion1OutlastTheStartOfARotation(t *testing.T) {
 	assert.True(t, reader.verifyID(writer.idSigner.signID("SK23456723456")))
 }
 
+// encodeVersion1Table is the encoder of commit 586ee3e.
+func encodeVersion1Table(keys table) []byte {
+	b := wire.AppendInt(nil, len(keys))
+	for _, id := range slices.Sorted(maps.Keys(keys)) {
+		key := keys[id]
+		b = wire.AppendBool(wire.AppendString(b, id), key != nil)
+		if key == nil {
+			continue
+		}
+		b = wire.AppendString(append(b, byte(key.Role)), string(key.Secret))
+		b = wire.AppendUvarint(wire.AppendString(b, key.Description), uint64(key.Created.Unix()))
+		b = wire.AppendInt(b, len(key.Buckets))
+		for _, bucket := range key.Buckets {
+			b = wire.AppendString(b, bucket)
+		}
+	}
+	return b
+}
+
 func FuzzDecodeVersion1Table(f *testing.F) {
+	require.Equal(f, version1Table, encodeVersion1Table(newTestTable()))
 	f.Add(version1Table)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if keys, err := decodeVersion1Table(encoded); err == nil {
 			for id, key := range keys {
 				require.True(t, key == nil || key.ID == id && key.Role <= Admin, "id=%q", id)
 			}
+			decoded, err := decodeVersion1Table(encodeVersion1Table(keys))
+			require.NoError(t, err)
+			require.Equal(t, keys, decoded)
 		}
 	})
 }

@@ -79,6 +79,11 @@ func (c *Catalog) changeBucketState(ctx context.Context, name string, bucket *co
 
 // CreateBucket creates a bucket. It succeeds without effect if the bucket exists, unless that has other tags than the given ones.
 func (c *Catalog) CreateBucket(ctx context.Context, name string, tags ...codec.Pair) error {
+	return c.createBucket(ctx, name, tags, func(codec.BucketRecord) {})
+}
+
+// createBucket calls onCreated with the record of a bucket that this call has created.
+func (c *Catalog) createBucket(ctx context.Context, name string, tags []codec.Pair, onCreated func(codec.BucketRecord)) error {
 	if err := cmp.Or(codec.ValidateBucketName(name), codec.ValidateTags(tags, codec.MaxBucketTagCount)); err != nil {
 		return err
 	}
@@ -94,6 +99,10 @@ func (c *Catalog) CreateBucket(ctx context.Context, name string, tags ...codec.P
 		if !errors.Is(err, s3error.ErrNoSuchBucket) {
 			return err
 		}
+		if bucket.MayHaveAccess {
+			// Servers may still have cached the policy of the deleted bucket.
+			return cmp.Or(c.removeDeletedBucket(ctx, name, bucket), recordio.ErrConflict)
+		}
 		if bucket.Epoch == 0 {
 			if err := c.readLastEpoch(ctx, name, &bucket); err != nil {
 				return err
@@ -106,7 +115,11 @@ func (c *Catalog) CreateBucket(ctx context.Context, name string, tags ...codec.P
 			return err
 		}
 		identity := codec.BucketIdentity{Generation: bucket.Epoch + 1, Created: c.records.GetSetTime(c.locateBucket(name).Set)}
-		return c.activateBucket(ctx, name, codec.BucketRecord{BucketIdentity: identity, Epoch: bucket.Epoch, EncodedTags: encodedTags, Revision: bucket.Revision})
+		created := codec.BucketRecord{BucketIdentity: identity, Epoch: bucket.Epoch, EncodedTags: encodedTags, Revision: bucket.Revision}
+		if err = c.activateBucket(ctx, name, &created); err == nil {
+			onCreated(created)
+		}
+		return err
 	})
 }
 
@@ -118,14 +131,14 @@ func (c *Catalog) updateModTime(ctx context.Context, name string, bucket *codec.
 	return c.swapBucket(ctx, name, bucket)
 }
 
-func (c *Catalog) activateBucket(ctx context.Context, name string, bucket codec.BucketRecord) error {
+func (c *Catalog) activateBucket(ctx context.Context, name string, bucket *codec.BucketRecord) error {
 	sets := c.listScopeSets(name, AllKeys)
-	if err := c.changeBucketState(ctx, name, &bucket, codec.BucketActive); err != nil {
+	if err := c.changeBucketState(ctx, name, bucket, codec.BucketActive); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, recordio.TakeoverTimeout)
 	defer cancel()
-	if err := c.writeScopes(ctx, name, sets, bucket); err != nil {
+	if err := c.writeScopes(ctx, name, sets, *bucket); err != nil {
 		c.logger.Debug("some scopes stay closed until their first write", "bucket", name, "error", err)
 	}
 	return nil
@@ -177,7 +190,7 @@ func (c *Catalog) finishDeletion(ctx context.Context, name string, bucket codec.
 	}
 	ctx, cancel := recordio.NewCleanupContext(ctx)
 	defer cancel()
-	_ = c.activateBucket(ctx, name, bucket) // If this fails, the next write aborts the deletion.
+	_ = c.activateBucket(ctx, name, &bucket) // If this fails, the next write aborts the deletion.
 	return err
 }
 
@@ -192,7 +205,7 @@ func (c *Catalog) closeScopes(ctx context.Context, name string, bucket codec.Buc
 }
 
 func (c *Catalog) checkBucketEmpty(ctx context.Context, name string, isStrict bool) error {
-	entries, _, err := c.records.Scan(ctx, record.ScanRequest{Prefix: recordname.FormatObject(name, ""), Limit: 1, Strict: isStrict})
+	entries, err := c.findFirstObject(ctx, name, isStrict)
 	// ErrScopeClosed means that the scan met a live revision whose recovery was refused.
 	if len(entries) > 0 || errors.Is(err, record.ErrScopeClosed) {
 		return s3error.ErrBucketNotEmpty

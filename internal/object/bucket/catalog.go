@@ -8,9 +8,11 @@ package bucket
 import (
 	"log/slog"
 
+	"skerry/internal/base/lru"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
 	"skerry/internal/kv"
+	"skerry/internal/kv/protocol"
 )
 
 // Options are the dependencies of a Catalog.
@@ -24,7 +26,7 @@ type Options struct {
 	Logger      *slog.Logger
 }
 
-// Catalog reads and changes the cluster's buckets. It has no state and no background goroutines.
+// Catalog reads and changes the cluster's buckets. It has no background goroutines.
 type Catalog struct {
 	layout       *topology.Tracker
 	layoutRecord topology.Updater
@@ -32,12 +34,14 @@ type Catalog struct {
 	gate         *format.Gate
 	getVersions  func() format.Versions
 	logger       *slog.Logger
+	// versioningHints has the state of each bucket for which a write was refused. The disks decide whether it is still right.
+	versioningHints *lru.Cache[string, protocol.Versioning]
 }
 
 // NewCatalog returns a Catalog that is safe for concurrent use.
 func NewCatalog(options Options) *Catalog {
 	return &Catalog{
 		layout: options.Layout, layoutRecord: options.LayoutRecord, records: options.Records, gate: options.Gate,
-		getVersions: options.GetVersions, logger: options.Logger,
+		getVersions: options.GetVersions, logger: options.Logger, versioningHints: lru.New[string, protocol.Versioning](maxVersioningHintCount, nil),
 	}
 }

@@ -16,7 +16,10 @@ import (
 )
 
 // DocumentKinds are the records that hold a document of one generation of a bucket.
-var DocumentKinds = [...]recordname.Kind{recordname.KindCORS, recordname.KindLifecycle}
+var DocumentKinds = [...]recordname.Kind{recordname.KindCORS, recordname.KindLifecycle, recordname.KindAccess}
+
+// FindDocumentIndex returns the index of kind in DocumentKinds, or -1.
+func FindDocumentIndex(kind recordname.Kind) int { return slices.Index(DocumentKinds[:], kind) }
 
 // Documents has one record for each of DocumentKinds.
 type Documents [len(DocumentKinds)]codec.ConfigurationRecord
@@ -40,6 +43,9 @@ func (c *Catalog) readConfiguration(ctx context.Context, bucket string, kind rec
 
 // readDocumentRecord returns the zero value for an absent record.
 func (c *Catalog) readDocumentRecord(ctx context.Context, bucket string, kind recordname.Kind) (codec.ConfigurationRecord, error) {
+	if c.isKindUnused(kind) {
+		return codec.ConfigurationRecord{}, nil
+	}
 	value, err := c.records.Get(ctx, c.locateConfiguration(bucket, kind), true)
 	if errors.Is(err, record.ErrNotFound) {
 		return codec.ConfigurationRecord{}, nil
@@ -50,10 +56,10 @@ func (c *Catalog) readDocumentRecord(ctx context.Context, bucket string, kind re
 	return codec.DecodeConfiguration(kind, value)
 }
 
-// ReadDocuments returns the records of bucket, which need not exist. The Document of an earlier bucket's record is nil.
-func (c *Catalog) ReadDocuments(ctx context.Context, bucket string) (documents Documents, err error) {
-	err = cmp.Or(recordio.RunConcurrently(len(documents), func(index int) (err error) {
-		documents[index], err = c.readDocumentRecord(ctx, bucket, DocumentKinds[index])
+// ReadDocuments returns the records of kinds for bucket, which need not exist. The Document of an earlier bucket's record is nil.
+func (c *Catalog) ReadDocuments(ctx context.Context, bucket string, kinds ...recordname.Kind) (documents Documents, err error) {
+	err = cmp.Or(recordio.RunConcurrently(len(kinds), func(index int) (err error) {
+		documents[FindDocumentIndex(kinds[index])], err = c.readDocumentRecord(ctx, bucket, kinds[index])
 		return err
 	})...)
 	if err != nil || !slices.ContainsFunc(documents[:], func(stored codec.ConfigurationRecord) bool { return stored.Revision != "" }) {
@@ -96,6 +102,11 @@ func (c *Catalog) GetBucketConfiguration(ctx context.Context, bucket string, kin
 
 // SetBucketConfiguration replaces a bucket's document of kind, which the caller has validated. nil deletes it.
 func (c *Catalog) SetBucketConfiguration(ctx context.Context, bucket string, kind recordname.Kind, document []byte) error {
+	return c.updateConfiguration(ctx, bucket, kind, func([]byte) ([]byte, error) { return document, nil })
+}
+
+// updateConfiguration is SetBucketConfiguration for the result of update, which it may call repeatedly.
+func (c *Catalog) updateConfiguration(ctx context.Context, bucket string, kind recordname.Kind, update func(current []byte) ([]byte, error)) error {
 	key := c.locateConfiguration(bucket, kind)
 	write := c.records.BeginWrite(ctx, client.WriteRules{
 		Key: key, FindChangeTime: func(ctx context.Context, _ record.Value) (time.Time, error) {
@@ -104,7 +115,13 @@ func (c *Catalog) SetBucketConfiguration(ctx context.Context, bucket string, kin
 	})
 	return recordio.RetryOnConflict(ctx, func() error {
 		stored, generation, err := c.readConfiguration(ctx, bucket, kind)
-		switch {
+		if err != nil {
+			return err
+		}
+		if stored.Generation != generation {
+			stored.Document = nil
+		}
+		switch document, err := update(stored.Document); {
 		case err != nil:
 			return err
 		case document != nil:
@@ -124,6 +141,9 @@ func (c *Catalog) SetBucketConfiguration(ctx context.Context, bucket string, kin
 // The result may include deleted buckets.
 func (c *Catalog) ListConfigurations(ctx context.Context, kind recordname.Kind) (map[string]string, error) {
 	revisions := map[string]string{}
+	if c.isKindUnused(kind) {
+		return revisions, nil
+	}
 	for entry, err := range recordio.Scan(ctx, c.records, record.ScanRequest{Prefix: kind.FormatPrefix(), Limit: codec.MaxPageEntries}) {
 		if err != nil {
 			return nil, err

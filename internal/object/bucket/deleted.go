@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"skerry/internal/base/clock"
 	"skerry/internal/format"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
@@ -33,10 +34,15 @@ func (c *Catalog) readLastEpoch(ctx context.Context, name string, bucket *codec.
 }
 
 // removeDeletedBucket removes the documents of deleted, and its main record unless that has changed.
+// A main record with MayHaveAccess prevents a new bucket of that name, so it stays until no cache can have the policy.
 func (c *Catalog) removeDeletedBucket(ctx context.Context, name string, deleted codec.BucketRecord) error {
 	if err := c.removeDocuments(ctx, name, deleted.Epoch); err != nil || c.gate.Version() < format.Version5 {
 		return err
 	}
+	if deleted.MayHaveAccess && !clock.Sleep(ctx, MaxDocumentAge) {
+		return ctx.Err()
+	}
+	deleted.AccessCopy, deleted.MayHaveAccess = "", false
 	key := c.locateConfiguration(name, recordname.KindDeletedBucket)
 	err := recordio.RetryOnConflict(ctx, func() error {
 		last, err := c.readBucketRecord(ctx, key)

@@ -23,5 +23,5 @@ func (c *Catalog) BeginDeletion(ctx context.Context, name string) (finish func()
 func (c *Catalog) BeginCreation(ctx context.Context, name string) (finish func() error, err error) {
 	var bucket codec.BucketRecord
 	err = c.readLastEpoch(ctx, name, &bucket)
-	return func() error { return c.activateBucket(ctx, name, bucket) }, err
+	return func() error { return c.activateBucket(ctx, name, &bucket) }, err
 }

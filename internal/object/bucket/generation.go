@@ -70,6 +70,9 @@ func (c *Catalog) checkContentTimes(ctx context.Context, name string) error {
 	for _, kind := range recordname.ListKinds(func(p recordname.Properties) bool {
 		return p.IsDiscardedWithBucket && p.Fields == recordname.BucketField
 	}) {
+		if c.isKindUnused(kind) {
+			continue
+		}
 		rules, err := c.records.Get(ctx, c.locateConfiguration(name, kind), false)
 		if err == nil {
 			err = c.records.CheckReplacement(ctx, key, rules.ModTime)

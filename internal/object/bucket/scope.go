@@ -107,14 +107,20 @@ func (c *Catalog) FindBucket(ctx context.Context, name string, set int) (codec.B
 	if !codec.HasBucketSyntax(name) {
 		return codec.BucketIdentity{}, s3error.ErrNoSuchBucket
 	}
-	bucket, err := c.readBucketRecord(ctx, locateScope(name, set))
-	if err == nil && bucket.State != codec.BucketActive {
-		bucket, err = c.readBucket(ctx, name)
-	}
+	bucket, err := c.readScopeOrBucket(ctx, name, set)
 	if bucket.Created.After(bucket.ModTime) {
 		bucket.Created = bucket.ModTime // The clock of the creating server was ahead.
 	}
 	return bucket.BucketIdentity, err
+}
+
+// readScopeOrBucket returns the scope of set if that is open, and otherwise the main record.
+func (c *Catalog) readScopeOrBucket(ctx context.Context, name string, set int) (codec.BucketRecord, error) {
+	scope, err := c.readBucketRecord(ctx, locateScope(name, set))
+	if err != nil || scope.State == codec.BucketActive {
+		return scope, err
+	}
+	return c.readBucket(ctx, name)
 }
 
 // FindBucketInAnySet checks that a bucket exists, from its main record or, if that

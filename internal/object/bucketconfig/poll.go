@@ -18,6 +18,7 @@ import (
 	"skerry/internal/format/recordname"
 	"skerry/internal/format/rpc"
 	"skerry/internal/object/bucket"
+	"skerry/internal/object/codec"
 )
 
 const (
@@ -46,12 +47,20 @@ type revisionTable struct {
 type group struct {
 	digest  uint64 // of its encoding
 	buckets map[string]revisions
+	quotas  map[string]int64
 }
 
 func findGroupIndex(bucketName string) uint64 { return xxh3.HashString(bucketName) % groupCount }
 
-func (t *revisionTable) findRevisions(bucketName string) revisions {
-	return t.groups[findGroupIndex(bucketName)].buckets[bucketName]
+// findRevisions leaves the revisions of other kinds empty.
+func (t *revisionTable) findRevisions(bucketName string, kinds []recordname.Kind) (selected revisions) {
+	if listed, isListed := t.groups[findGroupIndex(bucketName)].buckets[bucketName]; isListed {
+		for _, kind := range kinds {
+			index := bucket.FindDocumentIndex(kind)
+			selected[index] = listed[index]
+		}
+	}
+	return selected
 }
 
 func (c *Cache) pollWhileUsed() {
@@ -66,9 +75,7 @@ func (c *Cache) pollWhileUsed() {
 			if c.isUsed.Swap(false) {
 				lastUse = started
 			}
-			if table, err := c.pollWatcher(c.lifetime); err == nil {
-				c.table.Store(table)
-			}
+			_, _ = c.pollWatcher(c.lifetime) // Lookups notice that the table ages.
 			if !clock.Sleep(c.lifetime, pollInterval-time.Since(started)) {
 				return
 			}
@@ -76,7 +83,7 @@ func (c *Cache) pollWhileUsed() {
 	}
 }
 
-// pollWatcher sends the digest of each group, and receives the index and encoding of those that differ.
+// pollWatcher sends the digest of each group, receives the index and encoding of those that differ, and stores the table.
 func (c *Cache) pollWatcher(ctx context.Context) (*revisionTable, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
@@ -98,7 +105,12 @@ func (c *Cache) pollWatcher(ctx context.Context) (*revisionTable, error) {
 			return nil, err
 		}
 	}
-	return &next, d.Err()
+	if d.Err() != nil {
+		return nil, d.Err()
+	}
+	c.table.Store(&next) // Any table is valid from its own scanStart.
+	c.observeQuotas(&next)
+	return &next, nil
 }
 
 // ListRevisions is bucket.Catalog.ListConfigurations, up to MaxAge old. It scans only if the watcher fails.
@@ -107,8 +119,7 @@ func (c *Cache) ListRevisions(ctx context.Context, kind recordname.Kind) (map[st
 	if err != nil {
 		return c.buckets.ListConfigurations(ctx, kind)
 	}
-	c.table.Store(table) // Any table is valid from its own scanStart.
-	kindIndex, byBucket := slices.Index(bucket.DocumentKinds[:], kind), map[string]string{}
+	kindIndex, byBucket := bucket.FindDocumentIndex(kind), map[string]string{}
 	for _, listed := range &table.groups {
 		for name, revisions := range listed.buckets {
 			if revisions[kindIndex] != "" {
@@ -120,12 +131,18 @@ func (c *Cache) ListRevisions(ctx context.Context, kind recordname.Kind) (map[st
 }
 
 func decodeGroup(encoded []byte) (group, error) {
-	decoded := group{digest: xxh3.Hash(encoded), buckets: map[string]revisions{}}
+	decoded := group{digest: xxh3.Hash(encoded), buckets: map[string]revisions{}, quotas: map[string]int64{}}
 	d := wire.NewDecoder(encoded)
 	for d.Len() > 0 {
 		name, kind, revision := d.Text(), recordname.Kind(d.Byte()), d.Text()
+		if kind == recordname.KindQuota {
+			var err error
+			if decoded.quotas[name], err = codec.DecodeQuotaMeta([]byte(revision)); err != nil {
+				return decoded, err
+			}
+		}
 		// A newer watcher may know further kinds.
-		if kindIndex := slices.Index(bucket.DocumentKinds[:], kind); kindIndex >= 0 {
+		if kindIndex := bucket.FindDocumentIndex(kind); kindIndex >= 0 {
 			listed := decoded.buckets[name]
 			listed[kindIndex] = revision
 			decoded.buckets[name] = listed
@@ -209,15 +226,27 @@ func (w *watcher) scanRevisions() (*encodedTable, error) {
 			return err
 		})
 	}
+	var limits map[string]int64
+	scans.Go(func() (err error) {
+		limits, err = w.buckets.ListQuotas(ctx)
+		return err
+	})
 	if err := scans.Wait(); err != nil {
 		return nil, err
 	}
 	var table encodedTable
+	appendEntry := func(name string, kind recordname.Kind, revision string) {
+		encoded := &table[findGroupIndex(name)].encoded
+		*encoded = wire.AppendString(append(wire.AppendString(*encoded, name), byte(kind)), revision)
+	}
 	for index, byBucket := range byKind {
 		for _, name := range slices.Sorted(maps.Keys(byBucket)) {
-			encoded := &table[findGroupIndex(name)].encoded
-			*encoded = wire.AppendString(append(wire.AppendString(*encoded, name), byte(bucket.DocumentKinds[index])), byBucket[name])
+			appendEntry(name, bucket.DocumentKinds[index], byBucket[name])
 		}
+	}
+	// A limit is as small as a revision, so it takes the place of one.
+	for _, name := range slices.Sorted(maps.Keys(limits)) {
+		appendEntry(name, recordname.KindQuota, string(codec.EncodeQuotaMeta(limits[name])))
 	}
 	for index := range table {
 		table[index].digest = xxh3.Hash(table[index].encoded)

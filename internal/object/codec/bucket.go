@@ -4,8 +4,11 @@ import (
 	"math"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"skerry/internal/base/wire"
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 )
 
@@ -37,12 +40,30 @@ func (i BucketIdentity) GetRecreationTime() time.Time {
 // The epochs of a name only increase.
 type BucketRecord struct {
 	BucketIdentity
-	State         BucketState
-	Epoch         uint64 // incremented by every change of state
-	EncodedTags   []byte // Data of the main record
+	State      BucketState
+	Epoch      uint64 // incremented by every change of state
+	Versioning protocol.VersioningMode
+	Lock       protocol.ObjectLock
+	// IsVersioningPending means, in the main record, that some scope may lack Versioning or Lock.
+	IsVersioningPending bool
+	EncodedTags         []byte // Data of the main record
+	AccessCopy          string // see bucket.Catalog.ReadAccess
+	// MayHaveAccess is set before the bucket's first access document is written, and so before any AccessCopy.
+	MayHaveAccess bool
 	Revision      string
 	ModTime       time.Time
 	unknownFields []byte
+}
+
+// These flags are above those that disks read.
+const (
+	versioningPendingFlag = 0x10
+	mayHaveAccessFlag     = 0x20
+)
+
+// GetVersioning returns the state under which the bucket's objects are written.
+func (b *BucketRecord) GetVersioning() protocol.Versioning {
+	return protocol.Versioning{Mode: b.Versioning, Epoch: b.Epoch, Lock: b.Lock}
 }
 
 // EncodeMeta returns the record's Meta. It starts with the byte that makes a scope record open or closed.
@@ -51,25 +72,43 @@ func (b *BucketRecord) EncodeMeta() []byte {
 	if b.State == BucketActive {
 		meta[0] = record.ScopeOpen
 	}
+	if meta[0] |= record.EncodeScopeMode(b.Versioning); b.IsVersioningPending {
+		meta[0] |= versioningPendingFlag
+	}
+	if b.MayHaveAccess {
+		meta[0] |= mayHaveAccessFlag
+	}
 	meta = wire.AppendUvarint(meta, b.Epoch)
 	meta = wire.AppendUvarint(meta, b.Generation)
 	meta = appendTime(meta, b.Created)
+	if b.Lock.IsEnabled {
+		meta = appendTextField(meta, bucketLockField, string(b.Lock.Append(nil)))
+	}
+	meta = appendTextField(meta, bucketAccessCopyField, b.AccessCopy)
 	return append(meta, b.unknownFields...)
 }
 
 // DecodeBucket decodes a main or scope record.
 func DecodeBucket(value record.Value) (BucketRecord, error) {
 	d := wire.NewDecoder(value.Meta)
-	d.Byte()
+	flags := d.Byte()
 	checkFormatVersion(d)
 	b := BucketRecord{State: BucketState(d.Int(int(BucketDeleting))), Epoch: d.Uvarint(), EncodedTags: value.Data, Revision: value.ETag}
 	b.Generation, b.Created = d.Uvarint(), readTime(d)
-	b.ModTime = value.ModTime
-	b.unknownFields = readTaggedFields(d, nil)
+	b.ModTime, b.MayHaveAccess = value.ModTime, flags&mayHaveAccessFlag != 0
+	b.Versioning, b.IsVersioningPending = record.DecodeScopeMode(flags), flags&versioningPendingFlag != 0
+	var encodedLock string
+	b.unknownFields = readTaggedFields(d, map[protowire.Number]*string{bucketLockField: &encodedLock, bucketAccessCopyField: &b.AccessCopy})
+	if encodedLock != "" {
+		lockDecoder := wire.NewDecoder([]byte(encodedLock))
+		if b.Lock = protocol.ReadObjectLock(lockDecoder); lockDecoder.Err() != nil {
+			d.Fail()
+		}
+	}
 	return b, checkDecoded(d, recordname.KindBucket)
 }
 
-// ConfigurationRecord holds one configuration document of a bucket, of recordname.KindCORS or recordname.KindLifecycle.
+// ConfigurationRecord holds one configuration document of a bucket, of one of bucket.DocumentKinds.
 // It outlives the deletion of its bucket, and applies only to the generation that it names.
 type ConfigurationRecord struct {
 	Generation uint64

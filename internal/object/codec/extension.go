@@ -12,7 +12,12 @@ import (
 const (
 	uploadIfMatchField     protowire.Number = 2
 	uploadIfNoneMatchField protowire.Number = 4
+	uploadProtectionField  protowire.Number = 3
+	uploadVersionIDField   protowire.Number = 6
 	uploadReceiptField     protowire.Number = 5
+
+	bucketLockField       protowire.Number = 13
+	bucketAccessCopyField protowire.Number = 15
 )
 
 // appendTextField omits an empty text.

@@ -27,6 +27,8 @@ type ExtentMap struct {
 	groupCount int
 	index      []byte // one entry for each group but the first
 	groups     []byte // concatenated extent lists
+	// packed has the bytes of a packed object, which has no groups.
+	packed *PackRange
 }
 
 // EncodeExtentMap encodes extents, and the parts of a multipart object with their checksums of algorithm.
@@ -57,6 +59,9 @@ func ParseExtentMap(encoded []byte, partCount int, algorithm ChecksumAlgorithm) 
 	l.parts = d.Fixed(partCount * (partEntryHeaderBytes + algorithm.digestSize()))
 	l.groupCount = d.Count()
 	l.index = d.Fixed(max(0, l.groupCount-1) * indexEntryBytes)
+	if l.groupCount == 0 && d.Len() > 0 {
+		l.packed = readPackRange(d)
+	}
 	l.groups = d.Rest()
 	return l, checkDecoded(d, recordname.KindObject)
 }
@@ -107,7 +112,7 @@ func (l *ExtentMap) findGroup(offset int64) int {
 	})
 }
 
-// ListExtents decodes all extents of l.
+// ListExtents decodes all extents that the object owns. A pack belongs to its own record.
 func (l *ExtentMap) ListExtents() ([]extent.Extent, error) { return l.decodeGroups(0, l.groupCount) }
 
 func (l *ExtentMap) decodeGroups(firstIndex, count int) ([]extent.Extent, error) {
@@ -133,6 +138,9 @@ type Span struct {
 // FindSpan returns a non-empty prefix of the object's length bytes at offset. It
 // decodes at most two groups, because clients abandon most open-ended ranges.
 func (l *ExtentMap) FindSpan(offset, length int64) (Span, error) {
+	if l.packed != nil {
+		return l.packed.findSpan(offset, length)
+	}
 	firstIndex := l.findGroup(offset)
 	groupCount := 1
 	if l.findGroup(offset+length-1) > firstIndex {

@@ -40,7 +40,11 @@ func (o *ObjectRecord) CheckExtentSizes() error {
 		return err
 	}
 	offset, _ := parsed.getGroupStart(lastIndex)
-	if size := offset + extent.SumSizes(extents); size != o.Size {
+	size := offset + extent.SumSizes(extents)
+	if parsed.packed != nil {
+		size = parsed.packed.Length
+	}
+	if size != o.Size {
 		return fmt.Errorf("%w: extents have size=%d, expected %d", ErrSizeMismatch, size, o.Size)
 	}
 	return nil

@@ -18,6 +18,7 @@ const maxMetaExtentMapBytes = 96
 type ObjectRecord struct {
 	Info
 	Revision     revisioned.Revision
+	Version      record.Version
 	UploadDataID extent.DataID // identifies the upload, if PartCount > 0
 	HasExtentMap bool
 	// Content is the extent map if HasExtentMap, otherwise the body. It is empty if it
@@ -56,6 +57,10 @@ func readSummary(d *wire.Decoder) (size int64, checksum Checksum) {
 func DecodeObject(value record.Value) (ObjectRecord, error) {
 	o := ObjectRecord{Revision: value.Revision, HasExtentMap: value.HasExtents, Content: value.Data}
 	o.ETag, o.ModTime = value.ETag, value.ModTime
+	o.SetVersion(value.Version)
+	if o.IsDeleteMarker {
+		return o, nil
+	}
 	d := newDecoder(value.Meta)
 	o.Size, o.Checksum = readSummary(d)
 	if o.HasExtentMap {
@@ -74,12 +79,42 @@ func DecodeObject(value record.Value) (ObjectRecord, error) {
 	return o, checkDecoded(d, recordname.KindObject)
 }
 
+// SetVersion sets the fields that describe version.
+func (o *ObjectRecord) SetVersion(version record.Version) {
+	o.Version, o.VersionID, o.IsDeleteMarker = version, version.FormatID(), version.IsDeleteMarker
+	o.Protection = version.Protection
+}
+
+// RequireUnchanged returns the condition of a write that changes this version, whether it is current or not.
+func (o *ObjectRecord) RequireUnchanged() record.Condition {
+	if o.Version.ID.IsZero() {
+		return record.Condition{IfRevision: o.Revision}
+	}
+	return record.Condition{IfVersion: record.VersionRef{ID: o.Version.ID, Stamp: o.Version.Stamp}}
+}
+
+// EncodeDataIDs returns the record.Version.DataIDs of o.
+func (o *ObjectRecord) EncodeDataIDs() (dataIDs string, err error) {
+	if o.PartCount > 0 && o.FindPackRange() != nil {
+		return string(o.UploadDataID[:]), nil // The takeover of a completion finds the version by it.
+	}
+	extents, err := o.ListExtents()
+	isListed := map[extent.DataID]bool{}
+	for _, e := range extents {
+		if dataID := extent.GetDataID(e.ID); !isListed[dataID] {
+			isListed[dataID] = true
+			dataIDs += string(dataID[:])
+		}
+	}
+	return dataIDs, err
+}
+
 // ParseExtentMap returns a view of Content. It requires HasExtentMap.
 func (o *ObjectRecord) ParseExtentMap() (ExtentMap, error) {
 	return ParseExtentMap(o.Content, o.PartCount, o.Checksum.Algorithm)
 }
 
-// ListExtents returns the extents of o in order, and none for an inline object.
+// ListExtents returns the extents of o in order, and none for an inline or packed object.
 func (o *ObjectRecord) ListExtents() ([]extent.Extent, error) {
 	if !o.HasExtentMap {
 		return nil, nil
@@ -94,6 +129,9 @@ func (o *ObjectRecord) ListExtents() ([]extent.Extent, error) {
 // DecodeSummary decodes what a listing shows of the object at key.
 func DecodeSummary(key string, value *record.Value, includesMetadata bool) (Summary, error) {
 	summary := Summary{Key: key, ETag: value.ETag, ModTime: value.ModTime}
+	if value.Version.IsDeleteMarker {
+		return summary, nil
+	}
 	d := newDecoder(value.Meta)
 	summary.Size, summary.Checksum = readSummary(d)
 	if !includesMetadata {

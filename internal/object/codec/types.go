@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/protocol"
 )
 
 // Limits of the S3 API.
@@ -44,6 +45,12 @@ type Info struct {
 	ModTime   time.Time
 	Checksum  Checksum
 	PartCount int // 0 unless a multipart upload created the object
+	// VersionID is "null" for a null version, and empty for an object whose key has no versions.
+	VersionID      string
+	IsDeleteMarker bool
+	Protection     protocol.Protection
+	// SourceVersionID is set only in the result of a copy.
+	SourceVersionID string
 }
 
 // Summary is one object of a Listing.
@@ -72,6 +79,8 @@ type Part struct {
 	ETag     string
 	ModTime  time.Time
 	Checksum Checksum
+	// SourceVersionID is set only in the result of a copy.
+	SourceVersionID string
 }
 
 // NewPart describes the part whose record has info.

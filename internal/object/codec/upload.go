@@ -9,6 +9,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/extent"
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 )
 
@@ -40,7 +41,9 @@ type UploadRecord struct {
 	Receipt record.Receipt
 	// IfMatch and IfNoneMatch are the condition of the creation, which must hold at the completion.
 	IfMatch, IfNoneMatch string
-	unknownFields        []byte
+	// Protection is what the creation has asked for. It is not kept in UploadCompleted.
+	Protection    protocol.Protection
+	unknownFields []byte
 	// Each takeover doubles the next timeout, so that two slow completions do not cancel each other forever.
 	TakeoverCount int
 }
@@ -74,9 +77,12 @@ func (u *UploadRecord) EncodeMeta() []byte {
 		if !u.Receipt.IsZero() {
 			meta = appendTextField(meta, uploadReceiptField, string(u.appendResult(u.Receipt.Append(nil))))
 		}
+		if u.Protection != (protocol.Protection{}) {
+			meta = appendTextField(meta, uploadProtectionField, string(u.Protection.Append(nil)))
+		}
 		return append(meta, u.unknownFields...)
 	}
-	return append(u.appendResult(meta), u.unknownFields...)
+	return append(appendTextField(u.appendResult(meta), uploadVersionIDField, u.Object.VersionID), u.unknownFields...)
 }
 
 // appendResult appends the fields of Object that answer a completion.
@@ -112,10 +118,14 @@ func DecodeUpload(key record.Key, value record.Value) (u UploadRecord, err error
 		d.Bytes() // unused
 		u.TakeoverCount = d.Int(MaxTakeoverCount)
 		u.Object.Metadata = readMetadata(d)
-		var receipt string
+		var receipt, protection string
 		u.unknownFields = readTaggedFields(d, map[protowire.Number]*string{
-			uploadIfMatchField: &u.IfMatch, uploadIfNoneMatchField: &u.IfNoneMatch, uploadReceiptField: &receipt,
+			uploadIfMatchField: &u.IfMatch, uploadIfNoneMatchField: &u.IfNoneMatch, uploadReceiptField: &receipt, uploadProtectionField: &protection,
 		})
+		if protection != "" && d.Err() == nil {
+			d = wire.NewDecoder([]byte(protection))
+			u.Protection = protocol.ReadProtection(d)
+		}
 		if receipt != "" && d.Err() == nil {
 			d = wire.NewDecoder([]byte(receipt))
 			u.Receipt = record.ReadReceipt(d)
@@ -123,7 +133,7 @@ func DecodeUpload(key record.Key, value record.Value) (u UploadRecord, err error
 		}
 	} else {
 		u.readResult(d)
-		u.unknownFields = readTaggedFields(d, nil)
+		u.unknownFields = readTaggedFields(d, map[protowire.Number]*string{uploadVersionIDField: &u.Object.VersionID})
 	}
 	return u, checkDecoded(d, recordname.KindUpload)
 }

@@ -10,6 +10,7 @@ import (
 )
 
 // Usage is what a bucket stores, without parity.
+// Each version counts as an object, unless it is a delete marker.
 type Usage struct {
 	ObjectCount int64 `json:"objects"`
 	ObjectBytes int64 `json:"bytes"`
@@ -25,15 +26,18 @@ func (u Usage) Add(other Usage) Usage {
 	return u
 }
 
-// MeasureRecord is a disk.MeasureFunc with one account for the objects of each bucket, and one for its parts.
+// MeasureRecord is a disk.MeasureFunc with one account for the objects of each bucket, one for their older versions, and one for its parts.
 // The name of an account is the beginning of its records' names: their kind and their bucket.
 func MeasureRecord(name string, newest revisioned.Record) (account string, size int64) {
 	account, _, hasKey := strings.Cut(name, "\x00")
-	if !hasKey || newest.Flags&revisioned.Tombstone != 0 || !recordname.GetKind(name).GetProperties().HoldsData {
+	if !hasKey || newest.Flags&(revisioned.Tombstone|revisioned.DeleteMarker) != 0 || !recordname.GetKind(name).GetProperties().HoldsData {
 		return "", 0
 	}
 	// An undecodable record counts as empty. Reads of it report the error.
 	if value, err := record.ParseValue(newest); err == nil {
+		if value.Head != nil && value.Head.IsCurrentInRow {
+			return "", 0
+		}
 		size, _ = readSummary(newDecoder(value.Meta))
 	}
 	return account, size

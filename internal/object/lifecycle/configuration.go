@@ -45,6 +45,7 @@ type Rule struct {
 	Filter                         *Filter
 	Status                         string
 	Expiration                     *Expiration
+	NoncurrentVersionExpiration    *NoncurrentExpiration
 	AbortIncompleteMultipartUpload *UploadExpiration
 }
 
@@ -87,10 +88,11 @@ type Tag struct {
 	Value string
 }
 
-// Expiration has either an age or a date.
+// Expiration has an age or a date at which current versions are deleted, or applies to delete markers without other versions.
 type Expiration struct {
-	Days *int
-	Date *time.Time
+	Days                      *int
+	Date                      *time.Time
+	ExpiredObjectDeleteMarker *bool
 }
 
 // UploadExpiration is the age at which a multipart upload is aborted.
@@ -151,8 +153,10 @@ func (r *Rule) validate() error {
 		return fmt.Errorf("expected Status %s or %s, not %.40q", statusEnabled, statusDisabled, r.Status)
 	case (r.Filter == nil) == (r.Prefix == nil):
 		return errors.New("expected either Filter or Prefix; an empty Filter selects the whole bucket")
-	case r.Expiration == nil && r.AbortIncompleteMultipartUpload == nil:
-		return errors.New("expected Expiration or AbortIncompleteMultipartUpload")
+	case r.Expiration == nil && r.NoncurrentVersionExpiration == nil && r.AbortIncompleteMultipartUpload == nil:
+		return errors.New("expected Expiration, NoncurrentVersionExpiration or AbortIncompleteMultipartUpload")
+	case r.Expiration != nil && r.Expiration.removesMarkers() && len(r.getPredicates().Tags) > 0:
+		return errors.New("a rule with ExpiredObjectDeleteMarker cannot filter by Tag")
 	}
 	if r.Filter != nil {
 		if err := r.Filter.validate(); err != nil {
@@ -161,6 +165,11 @@ func (r *Rule) validate() error {
 	}
 	if r.Expiration != nil {
 		if err := r.Expiration.validate(); err != nil {
+			return err
+		}
+	}
+	if r.NoncurrentVersionExpiration != nil {
+		if err := r.NoncurrentVersionExpiration.validate(); err != nil {
 			return err
 		}
 	}
@@ -222,8 +231,10 @@ func (p Predicates) validate() error {
 
 func (e *Expiration) validate() error {
 	switch {
-	case (e.Days == nil) == (e.Date == nil):
-		return errors.New("expected either Days or Date in Expiration")
+	case e.ExpiredObjectDeleteMarker != nil && !e.deletesObjects():
+		return nil
+	case (e.Days == nil) == (e.Date == nil), e.removesMarkers():
+		return errors.New("expected exactly one of Days, Date and ExpiredObjectDeleteMarker in Expiration")
 	case e.Days != nil:
 		return validateDays("Days", *e.Days)
 	case !e.Date.Truncate(day).Equal(*e.Date):
@@ -232,6 +243,8 @@ func (e *Expiration) validate() error {
 		return nil
 	}
 }
+
+func (e *Expiration) deletesObjects() bool { return e != nil && (e.Days != nil || e.Date != nil) }
 
 func validateDays(name string, days int) error {
 	if days < 1 || days > maxDays {

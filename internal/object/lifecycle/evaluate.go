@@ -65,10 +65,12 @@ func (c *Configuration) FindUploadExpiry(key string, initiated time.Time) (expir
 
 // IsExpiryTag reports whether tag is in the filter of a rule that can delete the object at key, now or once it is enabled.
 func (c *Configuration) IsExpiryTag(key string, tag Tag) bool {
-	return slices.ContainsFunc(c.Rules, func(rule Rule) bool {
-		predicates := rule.getPredicates()
-		return rule.Expiration != nil && strings.HasPrefix(key, predicates.getPrefix()) && slices.Contains(predicates.Tags, tag)
-	})
+	return slices.ContainsFunc(c.Rules, func(rule Rule) bool { return rule.Expiration.deletesObjects() && rule.filtersByTag(key, tag) })
+}
+
+func (r *Rule) filtersByTag(key string, tag Tag) bool {
+	predicates := r.getPredicates()
+	return strings.HasPrefix(key, predicates.getPrefix()) && slices.Contains(predicates.Tags, tag)
 }
 
 // ListObjectPrefixes returns disjoint key prefixes, in order, that cover all objects that can expire.
@@ -93,7 +95,9 @@ func (c *Configuration) listPrefixes(isSelected func(*Rule) bool) []string {
 	return disjoint
 }
 
-func (r *Rule) expiresObjects() bool { return r.Status == statusEnabled && r.Expiration != nil }
+func (r *Rule) expiresObjects() bool {
+	return r.Status == statusEnabled && r.Expiration.deletesObjects()
+}
 
 func (r *Rule) abortsUploads() bool {
 	return r.Status == statusEnabled && r.AbortIncompleteMultipartUpload != nil

@@ -16,6 +16,7 @@ import (
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
+	"skerry/internal/object/event"
 	"skerry/internal/object/internal/recordio"
 	"skerry/internal/object/reference"
 	"skerry/internal/object/s3error"
@@ -26,7 +27,7 @@ const maxReencodeConcurrency = 32
 
 // CompleteUpload creates an object from uploaded parts without moving their data.
 // It succeeds only after the upload's record says so; repeating it then returns
-// the same result and writes nothing.
+// the same result, and writes only its event again.
 func (c *Coordinator) CompleteUpload(ctx context.Context, request CompleteRequest) (info codec.Info, err error) {
 	etag, requestErr := request.computeETag()
 	err = recordio.RetryOnConflict(ctx, func() error {
@@ -41,7 +42,9 @@ func (c *Coordinator) CompleteUpload(ctx context.Context, request CompleteReques
 		if info = upload.Object; info.ETag != etag {
 			return fmt.Errorf("%w: it was completed with other parts", s3error.ErrNoSuchUpload)
 		}
-		return nil
+		return c.outbox.PublishEarlierWrite(ctx, event.Event{
+			Time: info.ModTime, Bucket: request.Bucket, Key: request.Key, Size: info.Size, ETag: etag, VersionID: info.VersionID,
+		})
 	})
 	return info, err
 }
@@ -53,6 +56,11 @@ func (c *Coordinator) attemptCompletion(ctx context.Context, upload codec.Upload
 		return codec.Info{}, fmt.Errorf("%w: %w", record.ErrUnavailable, s3error.ErrCompletionUndecidable)
 	}
 	ctx = c.records.BeginRequest(ctx)
+	if request.AuthorizeProtection != nil {
+		if err := request.AuthorizeProtection(upload.Protection, upload.Initiated); err != nil {
+			return codec.Info{}, err
+		}
+	}
 	write := c.beginObjectWrite(ctx, &upload)
 	isReceiptNeeded := false
 	defer func() { write.Tracker.End(isReceiptNeeded) }()
@@ -125,7 +133,7 @@ func (c *Coordinator) commitParts(ctx context.Context, upload *codec.UploadRecor
 	if err != nil {
 		return info, false, err
 	}
-	target := reference.Target{Bucket: upload.Bucket, Key: c.objects.LocateObject(upload.Bucket, upload.Key), ClientWrite: write, Condition: condition}
+	target := reference.Target{Bucket: upload.Bucket, Key: c.objects.LocateObject(upload.Bucket, upload.Key), ClientWrite: write, Condition: condition, Protection: upload.Protection}
 	stored.ModTime, err = c.writer.WriteObject(ctx, target, &stored, func(ctx context.Context) error {
 		if err := c.storeReceipt(ctx, upload, write.Tracker.GetReceipt(), stored.Info); err != nil {
 			return err
@@ -232,12 +240,12 @@ func (c *Coordinator) RecoverCompletion(ctx context.Context, upload *codec.Uploa
 	if err := c.changeUploadState(ctx, upload, codec.UploadCompleting); err != nil {
 		return err
 	}
-	current, err := c.writer.RewriteObject(ctx, c.objects.LocateObject(upload.Bucket, upload.Key))
+	written, isWritten, err := c.writer.FindCompletedUpload(ctx, c.objects.LocateObject(upload.Bucket, upload.Key), upload.DataID)
 	switch {
-	case err != nil && !errors.Is(err, record.ErrNotFound):
+	case err != nil:
 		return err
-	case current.PartCount > 0 && current.UploadDataID == upload.DataID:
-		upload.Object = current.Info
+	case isWritten:
+		upload.Object = written
 		return c.changeUploadState(ctx, upload, codec.UploadCompleted)
 	case upload.Receipt.IsZero():
 		return c.changeUploadState(ctx, upload, codec.UploadOpen)
@@ -249,11 +257,12 @@ func (c *Coordinator) RecoverCompletion(ctx context.Context, upload *codec.Uploa
 // resolveReceipt decides whether the object was written and then replaced. If that is
 // unknown, the upload keeps its parts and its receipt, which prevents another completion.
 func (c *Coordinator) resolveReceipt(ctx context.Context, upload *codec.UploadRecord) error {
-	outcome, err := c.records.ResolveReceipt(ctx, c.objects.LocateObject(upload.Bucket, upload.Key), upload.Receipt)
+	outcome, result, err := c.records.ResolveReceipt(ctx, c.objects.LocateObject(upload.Bucket, upload.Key), upload.Receipt)
 	switch {
 	case err != nil:
 		return err
 	case outcome == protocol.Applied:
+		upload.Object.VersionID = result.Version.FormatID()
 		return c.changeUploadState(ctx, upload, codec.UploadCompleted)
 	case outcome == protocol.NotApplied:
 		upload.Receipt = record.Receipt{}

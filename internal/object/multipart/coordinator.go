@@ -16,6 +16,7 @@ import (
 	"skerry/internal/kv"
 	"skerry/internal/object"
 	"skerry/internal/object/bucket"
+	"skerry/internal/object/outbox"
 	"skerry/internal/object/reference"
 )
 
@@ -27,6 +28,7 @@ type Options struct {
 	Buckets *bucket.Catalog
 	Writer  *reference.Writer
 	Objects *object.Store
+	Outbox  *outbox.Outbox
 	Logger  *slog.Logger
 }
 
@@ -39,6 +41,7 @@ type Coordinator struct {
 	buckets *bucket.Catalog
 	writer  *reference.Writer
 	objects *object.Store
+	outbox  *outbox.Outbox
 	logger  *slog.Logger
 
 	// These fields cover the deletion of part records, which may outlast its request.
@@ -53,6 +56,6 @@ func NewCoordinator(options Options) *Coordinator {
 	return &Coordinator{
 		lifetime: lifetime, cancel: cancel, cleanupSlots: semaphore.NewWeighted(maxCleanupCount),
 		layout: options.Layout, records: options.Records, extents: options.Extents,
-		buckets: options.Buckets, writer: options.Writer, objects: options.Objects, logger: options.Logger,
+		buckets: options.Buckets, writer: options.Writer, objects: options.Objects, outbox: options.Outbox, logger: options.Logger,
 	}
 }

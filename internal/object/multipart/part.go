@@ -119,5 +119,7 @@ func (c *Coordinator) CopyPart(ctx context.Context, ref recordname.UploadRef, pa
 		return codec.Part{}, err
 	}
 	defer closeBody()
-	return c.PutPart(ctx, ref, partNumber, body)
+	part, err := c.PutPart(ctx, ref, partNumber, body)
+	part.SourceVersionID = body.SourceVersionID
+	return part, err
 }

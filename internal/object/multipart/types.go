@@ -1,7 +1,10 @@
 package multipart
 
 import (
+	"time"
+
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
 )
@@ -11,8 +14,9 @@ type CreateUploadRequest struct {
 	Bucket, Key  string
 	Metadata     codec.Metadata
 	Algorithm    codec.ChecksumAlgorithm
-	ChecksumType codec.ChecksumType // empty for the default of Algorithm
-	Condition    object.Condition   // applies at the completion, together with that of CompleteRequest
+	ChecksumType codec.ChecksumType  // empty for the default of Algorithm
+	Condition    object.Condition    // applies at the completion, together with that of CompleteRequest
+	Protection   protocol.Protection // as in object.PutRequest
 }
 
 // CompletedPart is a client's reference to an uploaded part.
@@ -30,6 +34,8 @@ type CompleteRequest struct {
 	ChecksumType codec.ChecksumType // optional expected type
 	Size         *int64             // optional expected size
 	Condition    object.Condition
+	// AuthorizeProtection, if set, must accept the Protection of the upload's creation before the object is written.
+	AuthorizeProtection func(protection protocol.Protection, initiated time.Time) error
 }
 
 // PartListing is one page of an upload's parts.

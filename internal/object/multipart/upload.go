@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/internal/recordio"
@@ -41,7 +42,12 @@ func (c *Coordinator) CreateUpload(ctx context.Context, request CreateUploadRequ
 	if err := c.records.CheckReplacement(ctx, upload.RecordKey, identity.GetRecreationTime()); err != nil {
 		return codec.Upload{}, err
 	}
-	upload.Generation = identity.Generation
+	if request.Protection != (protocol.Protection{}) {
+		if err := c.buckets.RequireObjectLock(ctx, request.Bucket, request.Key); err != nil {
+			return codec.Upload{}, err
+		}
+	}
+	upload.Generation, upload.Protection = identity.Generation, request.Protection
 	upload.Object.Metadata = request.Metadata
 	upload.IfMatch = request.Condition.IfMatch
 	upload.IfNoneMatch = request.Condition.IfNoneMatch

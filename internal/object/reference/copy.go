@@ -14,8 +14,9 @@ import (
 const (
 	// copyPieceBytes is the unit of pacing. A whole extent would occupy a core for up to a second.
 	copyPieceBytes = 1 << 20
-	// MaxStreamBytes is a group of 8 MiB parts, which costs one seek on each disk. A larger extent needs no more memory.
-	MaxStreamBytes = container.GroupLength * 8 << 20
+	// MaxStreamBytes is half of a group of 8 MiB parts. A stream writes its parts in sequence, so longer ones would leave
+	// fewer writes to share a flush. A larger extent needs no more memory.
+	MaxStreamBytes = container.GroupLength / 2 * 8 << 20
 )
 
 // AdmitCopy returns once the next size bytes of an extent may be copied, or ctx has ended.

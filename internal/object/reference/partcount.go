@@ -17,7 +17,7 @@ func MatchesPartCount(value record.Value, ids iter.Seq[disk.ExtentID]) bool {
 		return false
 	}
 	stored, err := codec.DecodeObject(value)
-	if err != nil {
+	if err != nil || stored.FindPackRange() != nil {
 		return false
 	}
 	count := 0

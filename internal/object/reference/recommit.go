@@ -25,9 +25,13 @@ func (w *Writer) BeginRecommit() *Recommit { return &Recommit{writer: w, pins: u
 func (r *Recommit) End() { r.pins.release() }
 
 // WriteObject writes stored, which has the content of the revision in target.Condition, and sets
-// its ModTime. It confirms the extents, and replaces those that have lost too many disks.
+// its ModTime. It confirms the extents, and replaces those that have lost too many disks. It copies the bytes of a packed object.
 func (r *Recommit) WriteObject(ctx context.Context, target Target, stored *codec.ObjectRecord) error {
 	w := r.writer
+	if stored.FindPackRange() != nil {
+		// A pack is kept only for the versions in its manifest.
+		return w.commitUnpacked(ctx, target, stored)
+	}
 	extents, err := stored.ListExtents()
 	if err != nil {
 		return err

@@ -113,7 +113,7 @@ func (r *relocation) swapBatch(ctx context.Context, stored codec.ObjectRecord, e
 	stored.Content = parsed.ReplaceExtents(r.substituteCopies(extents))
 	// The record references the other extents without interruption, so they need no confirmation.
 	target := r.target
-	target.Condition.IfRevision = stored.Revision
+	target.Condition = stored.RequireUnchanged()
 	_, err = r.writer.WriteObject(ctx, target, &stored, func(ctx context.Context) error {
 		return r.writer.ConfirmInServingSet(ctx, target, added)
 	})
@@ -147,33 +147,56 @@ func decodeExtents(value record.Value, err error) (stored codec.ObjectRecord, ex
 // ImportRecord commits a record of any kind in the set that owns its slot, and reports whether it
 // still needs RelocateRecord. No write whose Confirm step ran before the call can commit afterwards.
 func (t *Tracker) ImportRecord(ctx context.Context, recordName string, known record.KnownData) (needsRelocation bool, err error) {
+	if recordname.IsRow(recordName) {
+		return false, t.importRow(ctx, recordName, known) // RelocateRecord of its object covers its extents.
+	}
 	target := t.describeRecord(recordName)
-	_, extents, err := decodeExtents(t.writer.rewriteRecord(ctx, target.Key, known))
-	return t.writer.hasForeignExtents(target, t.writer.LocateServingSet(target), extents), err
+	value, err := t.writer.rewriteRecord(ctx, target.Key, known)
+	stored, extents, err := decodeExtents(value, err)
+	if packed := stored.FindPackRange(); packed != nil {
+		extents = []extent.Extent{packed.Pack}
+	}
+	mayHaveOlderVersions := value.Head != nil && value.Head.MayHaveOlderVersions
+	return mayHaveOlderVersions || t.writer.hasForeignExtents(target, t.writer.LocateServingSet(target), extents), err
 }
 
-// RelocateRecord replaces each extent of a record that is in another set by a copy in the
-// record's parent. Clients see no change. It calls admitCopy before each piece of a copy.
+// RelocateRecord replaces each extent of a record or its versions that is in another set by a copy in the
+// record's parent. That unpacks a packed object. Clients see no change. It calls admitCopy before each piece of a copy.
 // With streamBytes, which must have room for MaxStreamBytes, it copies several extents at once.
 func (t *Tracker) RelocateRecord(ctx context.Context, recordName string, admitCopy AdmitCopy, streamBytes *semaphore.Weighted) error {
 	if err := t.yieldToCompletion(ctx, recordName); err != nil {
 		return err
 	}
+	target := t.describeRecord(recordname.FindHead(recordName))
+	return t.visitVersionsUntilUnchanged(ctx, target.Key, func(id record.VersionID) (bool, error) {
+		return t.relocateVersion(ctx, target, id, admitCopy, streamBytes)
+	})
+}
+
+// relocateVersion reports whether the version id had foreign extents.
+func (t *Tracker) relocateVersion(ctx context.Context, target Target, id record.VersionID, admitCopy AdmitCopy, streamBytes *semaphore.Weighted) (hadForeign bool, err error) {
 	// The copies outlast a conflict, because a recovery or new tags change the revision and keep the extents.
-	r := t.writer.beginRelocation(t.describeRecord(recordName), admitCopy)
+	r := t.writer.beginRelocation(target, admitCopy)
 	r.streamBytes = streamBytes
 	defer r.end()
-	return recordio.RetryOnConflict(ctx, func() error {
+	err = recordio.RetryOnConflict(ctx, func() error {
 		for {
-			stored, extents, err := decodeExtents(t.records.Get(ctx, r.target.Key, true))
+			stored, extents, err := decodeExtents(t.records.GetVersion(ctx, r.target.Key, id, true))
+			if packed := stored.FindPackRange(); err == nil && packed != nil && packed.Pack.Set != r.target.Key.Set {
+				hadForeign = true
+				admitCopy(ctx, stored.Size)
+				return t.unpackVersion(ctx, target.Key.Name, &stored)
+			}
 			if err != nil || !t.writer.hasForeignExtents(r.target, r.target.Key.Set, extents) {
 				return err
 			}
+			hadForeign = true
 			if err := r.swapBatch(ctx, stored, extents); err != nil {
 				return recordio.ConvertToConflict(err)
 			}
 		}
 	})
+	return hadForeign, err
 }
 
 // yieldToCompletion waits while the upload of a part is being completed, and takes over a completion that has stalled. Each

@@ -49,7 +49,7 @@ func (t *Tracker) LocateInitialSet(recordName string) int {
 }
 
 // CheckReferences reports whether a record references each of shards, whose
-// parents must be one object or its parts. Without rewrite, false is only a hint.
+// parents must be one object or its parts, or one pack. Without rewrite, false is only a hint.
 // With rewrite, false is final for a shard that was quarantined before the call. The records are those
 // of the set that owns the key now, wherever the shards are.
 func (t *Tracker) CheckReferences(ctx context.Context, shards []disk.ExtentInfo, rewrite bool) ([]bool, error) {
@@ -58,10 +58,13 @@ func (t *Tracker) CheckReferences(ctx context.Context, shards []disk.ExtentInfo,
 	}
 	parent, _ := recordname.Parse(string(shards[0].Parent))
 	objectKey := t.LocateObject(parent.Bucket, parent.Key)
+	if parent.Kind == recordname.KindPack {
+		objectKey = codec.LocatePack(parent.Pack)
+	}
 	var partNames []string
 	for _, shard := range shards {
 		name, isValid := recordname.Parse(string(shard.Parent))
-		if !isValid || !name.Kind.GetProperties().HoldsData || name.Bucket != parent.Bucket || name.Key != parent.Key {
+		if !isValid || !name.Kind.GetProperties().HoldsData || name.Bucket != parent.Bucket || name.Key != parent.Key || name.Pack != parent.Pack {
 			return nil, fmt.Errorf("parent %q is not record %q or one of its parts: %w", shard.Parent, objectKey.Name, wire.ErrMalformed)
 		}
 		if name.Kind == recordname.KindPart {
@@ -74,8 +77,8 @@ func (t *Tracker) CheckReferences(ctx context.Context, shards []disk.ExtentInfo,
 	var mutex sync.Mutex
 	referencedIDs := map[disk.ExtentID]bool{}
 	addReferences := func(recordName string) error {
-		extents, err := t.readExtents(ctx, record.Key{Set: objectKey.Set, Name: recordName}, rewrite)
-		if err != nil && !errors.Is(err, record.ErrNotFound) {
+		extents, err := t.readExtents(ctx, record.Key{Set: objectKey.Set, Name: recordName}, shards, rewrite)
+		if err != nil {
 			return fmt.Errorf("read the references of record %q: %w", recordName, err)
 		}
 		mutex.Lock()
@@ -102,21 +105,21 @@ func (t *Tracker) CheckReferences(ctx context.Context, shards []disk.ExtentInfo,
 	return isReferenced, nil
 }
 
-// readExtents returns the extents of the current revision of an object or part record.
-func (t *Tracker) readExtents(ctx context.Context, key record.Key, rewrite bool) ([]extent.Extent, error) {
+// readExtents returns the extents of an object or part record, and of those of its versions that may reference shards.
+func (t *Tracker) readExtents(ctx context.Context, key record.Key, shards []disk.ExtentInfo, rewrite bool) (extents []extent.Extent, err error) {
+	var value record.Value
 	if rewrite {
-		stored, err := t.writer.RewriteObject(ctx, key)
-		if err != nil {
-			return nil, err
+		value, err = t.writer.rewriteRecord(ctx, key, record.KnownData{})
+	} else if value, err = t.records.GetHead(ctx, key); err == nil && value.Head == nil && codec.NeedsData(value) {
+		if value, err = t.records.Get(ctx, key, true); !value.Version.ID.IsZero() {
+			return t.readExtents(ctx, key, shards, rewrite) // The key has become versioned.
 		}
-		return stored.ListExtents()
 	}
-	value, err := t.records.Get(ctx, key, false)
-	if err == nil && codec.NeedsData(value) {
-		value, err = t.records.Get(ctx, key, true)
-	}
-	if err != nil {
+	switch {
+	case err != nil && !errors.Is(err, record.ErrNotFound):
 		return nil, err
+	case value.Head != nil:
+		return t.readVersionExtents(ctx, key, &value, shards)
 	}
 	return codec.ListExtents(key.Name, value)
 }
@@ -124,6 +127,9 @@ func (t *Tracker) readExtents(ctx context.Context, key record.Key, rewrite bool)
 // RecoverRecord commits or supersedes the unmarked revisions of key. If an interrupted
 // DeleteBucket has left their scope closed, it first ends that deletion, as a client's write would.
 func (t *Tracker) RecoverRecord(ctx context.Context, key record.Key) error {
+	if recordname.IsRow(key.Name) {
+		return t.repairRow(ctx, key.Name)
+	}
 	_, err := t.writer.rewriteRecord(ctx, key, record.KnownData{})
 	return err
 }

@@ -4,13 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/object/codec"
 	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testobject"
 )
 
@@ -54,5 +57,37 @@ func TestCompletionNeverReferencesFencedShards(t *testing.T) {
 		isReferenced, err := f.Reader.References.CheckReferences(f.Ctx, shards, true)
 		require.NoError(f, err)
 		assert.Equal(f, []bool{false}, isReferenced)
+	})
+}
+
+func TestNoncurrentNullVersionReferencesItsExtents(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		f.PutObject("key", f.GenerateData(testobject.ExtentSize))
+		entry := f.ScanRecords(recordname.KindObject)[0]
+		extents, err := codec.ListExtents(entry.Key.Name, entry.Value)
+		require.NoError(f, err)
+		require.NoError(f, f.Writer.Buckets.SetVersioning(f.Ctx, testobject.Bucket, protocol.VersioningEnabled))
+		// The null version is current, then an entry of the head, and then a row.
+		for range 3 {
+			isReferenced, err := f.Reader.References.CheckReferences(f.Ctx, []disk.ExtentInfo{{ID: extents[0].ID, Parent: []byte(entry.Key.Name)}}, true)
+			require.NoError(f, err)
+			require.Equal(f, []bool{true}, isReferenced)
+			f.PutObject("key", nil)
+		}
+	})
+}
+
+func TestInspectionWaitsForAServerThatRequestsAvoid(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		const slowServer = 3
+		f.PutObject("key", f.GenerateData(testobject.ExtentSize))
+		extents, err := f.ReadStored("key", "").ListExtents()
+		require.NoError(f, err)
+		f.Cluster.Network.SetLink(f.Cluster.Address(slowServer), f.Cluster.Address(0), memnet.Link{Delay: 150 * time.Millisecond})
+		time.Sleep(10 * time.Second)
+		require.False(f, f.Writer.Transport.Health().IsResponsive(slowServer))
+		for position, shard := range f.Writer.Extents.Inspect(f.Ctx, extents[0].Set, extents[0], true) {
+			require.NoError(f, shard.Err, "position=%d", position)
+		}
 	})
 }

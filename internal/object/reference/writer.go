@@ -19,10 +19,12 @@ import (
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv"
 	"skerry/internal/kv/client"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/bucket"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/internal/recordio"
+	"skerry/internal/object/outbox"
 	"skerry/internal/object/s3error"
 )
 
@@ -32,6 +34,7 @@ type Options struct {
 	Records *kv.Store
 	Extents *extentclient.Client
 	Buckets *bucket.Catalog
+	Outbox  *outbox.Outbox
 }
 
 // Writer commits object and part records. It has no state and no background goroutines.
@@ -40,23 +43,28 @@ type Writer struct {
 	records *kv.Store
 	extents *extentclient.Client
 	buckets *bucket.Catalog
+	outbox  *outbox.Outbox
 }
 
 // NewWriter returns a Writer that is safe for concurrent use.
 func NewWriter(options Options) *Writer {
-	return &Writer{layout: options.Layout, records: options.Records, extents: options.Extents, buckets: options.Buckets}
+	return &Writer{layout: options.Layout, records: options.Records, extents: options.Extents, buckets: options.Buckets, outbox: options.Outbox}
 }
 
 // Target is the object or part record that a write replaces.
 type Target struct {
 	Bucket string
 	Key    record.Key
-	// ClientWrite is nil for a background task, which must then use Condition.IfRevision.
+	// ClientWrite is nil for a background task, which must then use ObjectRecord.RequireUnchanged.
 	ClientWrite *client.ClientWrite
 	Condition   record.Condition
 	KeepModTime bool
 	DataID      extent.DataID // for new extents
 	PartNumber  int           // 0 for an object
+	// RequiresVersioning refuses a write that would replace a null version.
+	RequiresVersioning bool
+	// Protection is that of a new version.
+	Protection protocol.Protection
 	// ConfirmedToken is as in record.Write.
 	ConfirmedToken uint64
 }
@@ -123,26 +131,49 @@ func (w *Writer) commitInSet(ctx context.Context, target Target, stored *codec.O
 	}
 }
 
-// WriteObject writes stored to target, and opens the bucket's scope if necessary. confirm is
+// WriteObject writes stored to target, sets its version, and opens the bucket's scope if necessary. confirm is
 // the record.Write.Confirm step. It may be nil if the write adds no reference to an extent.
 func (w *Writer) WriteObject(ctx context.Context, target Target, stored *codec.ObjectRecord, confirm func(context.Context) error) (modTime time.Time, err error) {
 	if err := stored.CheckExtentSizes(); err != nil {
 		return time.Time{}, fmt.Errorf("write record %q: %w", target.Key.Name, err)
 	}
+	if !target.KeepModTime && stored.FindPackRange() != nil {
+		panic(fmt.Sprintf("write of key=%q would pass a pack reference to a new version, which the pack's manifest does not list", target.Key.Name))
+	}
 	var records recordio.Writer = w.records
 	if target.ClientWrite != nil {
-		records = target.ClientWrite
-	} else if target.Condition.IfRevision.IsZero() {
-		panic(fmt.Sprintf("write of key=%q has neither a ClientWrite nor an IfRevision, and could undo a newer write", target.Key.Name))
+		records = w.outbox.NewWriter(target.ClientWrite, stored.Size)
+	} else if target.Condition.IfRevision.IsZero() && target.Condition.IfVersion.ID.IsZero() {
+		panic(fmt.Sprintf("write of key=%q has neither a ClientWrite nor a required revision, and could undo a newer write", target.Key.Name))
 	}
 	write := stored.Encode(target.GetKind())
 	write.Condition, write.KeepModTime, write.Confirm = target.Condition, target.KeepModTime, confirm
 	write.ConfirmedToken = target.ConfirmedToken
 	write.OpenScope = w.buckets.NewScopeOpener(target.Bucket, target.GetObjectKey())
-	err = w.buckets.RunInScope(ctx, target.Bucket, target.GetObjectKey(), func() (err error) {
+	write.Result = &record.Result{}
+	err = w.buckets.RunVersioned(ctx, target.Bucket, target.GetObjectKey(), func(versioning protocol.Versioning) (err error) {
+		if target.RequiresVersioning {
+			if err := bucket.RequireEnabled(versioning); err != nil {
+				return err
+			}
+		}
+		if err := w.buckets.AdmitProtection(ctx, target.Bucket, target.GetObjectKey(), target.Protection); err != nil {
+			return err
+		}
+		if target.GetKind() == recordname.KindObject {
+			write.Versioning, write.Protection = versioning, target.Protection
+		}
+		if write.Versioning.KeepsVersions() || !stored.Version.ID.IsZero() {
+			if write.DataIDs, err = stored.EncodeDataIDs(); err != nil {
+				return err
+			}
+		}
 		modTime, err = records.Write(ctx, target.Key, write)
 		return err
 	})
+	if err == nil {
+		stored.SetVersion(write.Result.Version)
+	}
 	return modTime, err
 }
 
@@ -183,15 +214,6 @@ func (w *Writer) ConfirmInOwnSets(ctx context.Context, target Target, extents []
 		}
 	}
 	return nil
-}
-
-// RewriteObject fences every earlier write of key that has not been applied, and returns the record.
-func (w *Writer) RewriteObject(ctx context.Context, key record.Key) (codec.ObjectRecord, error) {
-	value, err := w.rewriteRecord(ctx, key, record.KnownData{})
-	if err != nil {
-		return codec.ObjectRecord{}, err
-	}
-	return codec.DecodeObject(value)
 }
 
 // rewriteRecord is kv.Store.Rewrite, and opens the scope of key if that is necessary.

@@ -9,9 +9,9 @@ import (
 
 const (
 	// GroupLength is the number of consecutive shards of a Sequence that are adjacent on the disk.
-	// A hard disk reads four shards of 8 MiB parts within one turn of its scheduler, so even a busy one
-	// needs only one seek. See journal/extent-streams.md.
-	GroupLength = 4
+	// A hard disk reads eight shards of 8 MiB parts within one turn of its scheduler, so even a busy one
+	// usually needs only one seek. See journal/download-seeks.md.
+	GroupLength = 8
 	// maxGroupedSize is the shard size above which a seek is cheaper than the transfer.
 	maxGroupedSize = 3 << 19
 	// GroupTimeout is how long the empty slots of a group wait for their shards.

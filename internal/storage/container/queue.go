@@ -47,6 +47,18 @@ func (q *requestQueue) inspect() (next *request, size int) {
 	return q.order.Peek().Value, q.size
 }
 
+func (q *requestQueue) hasSeveralShards() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return hasSeveralShards(q.waiting)
+}
+
+func hasSeveralShards(requests []*request) bool {
+	return slices.ContainsFunc(requests, func(other *request) bool {
+		return other.chunks[0].Reservation.Range != requests[0].chunks[0].Reservation.Range
+	})
+}
+
 // takeBatch removes first, and the further requests that fit in maxSize bytes. Those that adjoin
 // a request of the batch on the disk cost no seek, and so precede their turn.
 func (q *requestQueue) takeBatch(first *request, maxSize int) (batch []*request) {

@@ -1,6 +1,7 @@
 package container
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,17 +12,21 @@ import (
 
 	"skerry/internal/base/fair"
 	"skerry/internal/storage/hookfs"
+	"skerry/internal/storage/pagecache"
 	"skerry/internal/storage/scheduler"
 )
 
 const (
 	// A flush of a rotating disk and its log commit cost three or four seeks besides the data. While
-	// writes overlap, a flush therefore waits for further ones: as long as one arrives in each
+	// uploads overlap, a flush therefore waits for further ones: as long as one arrives in each
 	// batchingStep, and at most maxBatchingDelay from the arrival of the oldest.
 	batchingStep     = 25 * time.Millisecond
 	maxBatchingDelay = 150 * time.Millisecond
 	// fullBatchSize ends a Delay. That many bytes take longer than the seeks that a larger batch would save.
 	fullBatchSize = 6 << 20
+
+	// healRequestSize is the unit in which a disk that serves clients divides a rebuild's batches among its flushes.
+	healRequestSize = 3 << 19
 
 	// MaxIdleFlushSize bounds a flush that delays no small request. A hard disk then spends nine
 	// tenths of its time transferring.
@@ -36,8 +41,6 @@ var ErrSyncFailed = errors.New("container sync failed")
 type Device interface {
 	// OpenContainer opens an existing container for writing.
 	OpenContainer(id ID) (vfs.File, error)
-	// CloseContainer closes a file after its sync.
-	CloseContainer(file vfs.File)
 	// IsRotating reports whether a flush costs seeks.
 	IsRotating() bool
 	// IsServingClients reports whether a long flush would delay small requests.
@@ -65,9 +68,13 @@ type request struct {
 	size      int
 	delay     Delay
 	isWritten bool // the chunks only need a sync
-	entry     *fair.Entry[*request]
-	err       error
-	done      chan struct{} // closed once err is final
+	// files are those of an early write. They stay open until the sync, so that the kernel keeps any writeback error for it.
+	files openFiles
+	// queuedSize is that of all waiting requests when this one joined them.
+	queuedSize int
+	entry      *fair.Entry[*request]
+	err        error
+	done       chan struct{} // closed once err is final
 }
 
 func (r *request) isDone() bool {
@@ -86,10 +93,12 @@ type Writer struct {
 	device Device
 	// flushing holds a value while a caller flushes on behalf of the others.
 	flushing chan struct{}
-	// wasShared is set if the latest flush served several requests. The holder of flushing owns it.
-	wasShared   bool
-	latestFlush atomic.Pointer[Flush]
-	queue       requestQueue
+	// wasShared is set if the latest flush served several shards. The holder of flushing owns it.
+	wasShared bool
+	// healFlushSize is the maxSize of the latest flush of class Heal. The holder of flushing owns it.
+	healFlushSize int
+	latestFlush   atomic.Pointer[Flush]
+	queue         requestQueue
 }
 
 // Flush describes a flush that has ended.
@@ -109,8 +118,8 @@ func NewWriter(device Device) *Writer {
 // GetLatestFlush returns the zero Flush before the first.
 func (w *Writer) GetLatestFlush() Flush { return *w.latestFlush.Load() }
 
-// Write returns when all chunks are durable, which one flush achieves. It cannot be cancelled,
-// because a reservation must not be released while a write to it is pending.
+// Write returns when all chunks are durable. It cannot be cancelled, because a reservation
+// must not be released while a write to it is pending.
 func (w *Writer) Write(class scheduler.Class, chunks ...Chunk) error {
 	return w.WriteAfter(Delay{}, class, chunks...)
 }
@@ -124,9 +133,39 @@ type Delay struct {
 }
 
 // WriteAfter is Write, but starts no flush before delay has passed or the batch is full. It shares an earlier one.
-func (w *Writer) WriteAfter(delay Delay, class scheduler.Class, chunks ...Chunk) error {
-	own := &request{chunks: chunks, class: class, delay: delay, done: make(chan struct{})}
-	for _, chunk := range chunks {
+func (w *Writer) WriteAfter(delay Delay, class scheduler.Class, chunks ...Chunk) (err error) {
+	isDivisible := class == scheduler.Heal && delay.OnDurable == nil && w.device.IsServingClients()
+	var requests []*request
+	for len(chunks) > 0 && err == nil {
+		count := len(chunks)
+		if isDivisible {
+			count = countChunksWithin(chunks, healRequestSize)
+		}
+		own := &request{chunks: chunks[:count], class: class, delay: delay, files: openFiles{device: w.device}, done: make(chan struct{})}
+		if err = w.submitRequest(own); err == nil {
+			requests = append(requests, own)
+		}
+		chunks = chunks[count:]
+	}
+	for _, own := range requests {
+		err = cmp.Or(err, w.awaitRequest(own))
+	}
+	return err
+}
+
+// countChunksWithin returns how many of the first chunks fit in maxSize bytes, or 1 if none does.
+func countChunksWithin(chunks []Chunk, maxSize int) int {
+	for index, chunk := range chunks {
+		if maxSize -= len(chunk.Data); maxSize < 0 {
+			return max(index, 1)
+		}
+	}
+	return len(chunks)
+}
+
+// submitRequest queues own, unless it fails.
+func (w *Writer) submitRequest(own *request) error {
+	for _, chunk := range own.chunks {
 		if chunk.Offset < 0 || chunk.Offset+int64(len(chunk.Data)) > chunk.Reservation.Size {
 			panic(fmt.Sprintf("offset=%d, size=%d is outside range=%+v", chunk.Offset, len(chunk.Data), chunk.Reservation.Range))
 		}
@@ -134,22 +173,27 @@ func (w *Writer) WriteAfter(delay Delay, class scheduler.Class, chunks ...Chunk)
 	}
 	// A write encrypts and copies its data during the previous flush, so that the disk never waits for the CPU.
 	// A sync writes all such data, so this is only for a disk on which it delays no client, and for one flush.
-	isIdle := w.GetLatestFlush().IsUnrestricted && (class == scheduler.Heal || w.device.IsRotating()) && !w.device.IsServingClients()
+	isIdle := w.GetLatestFlush().IsUnrestricted && (own.class == scheduler.Heal || w.device.IsRotating()) && !w.device.IsServingClients()
 	if queuedSize := w.queue.addSize(own.size); isIdle && queuedSize <= MaxIdleFlushSize {
-		files := openFiles{device: w.device}
-		defer files.closeAll() // after the sync, so that the kernel keeps any writeback error for it
-		if err := files.writeRequest(own); err != nil {
+		if err := own.files.writeRequest(own); err != nil {
+			own.files.closeAll()
 			w.queue.addSize(-own.size)
 			return err
 		}
 		own.isWritten = true
 	}
-	queuedSize := w.queue.pushRequest(own)
-	if delay.Duration > 0 && queuedSize < fullBatchSize {
+	own.queuedSize = w.queue.pushRequest(own)
+	return nil
+}
+
+// awaitRequest returns once own is durable or has failed. It runs the flushes that nobody else does.
+func (w *Writer) awaitRequest(own *request) error {
+	defer own.files.closeAll()
+	if own.delay.Duration > 0 && own.queuedSize < fullBatchSize {
 		select {
 		case <-own.done:
 			return own.err
-		case <-time.After(delay.Duration):
+		case <-time.After(own.delay.Duration):
 		}
 	}
 	for {
@@ -167,22 +211,38 @@ func (w *Writer) WriteAfter(delay Delay, class scheduler.Class, chunks ...Chunk)
 }
 
 func (w *Writer) flushNextRequests() {
-	next, _ := w.queue.inspect()
+	next, queuedSize := w.queue.inspect()
 	if next.class == scheduler.Bulk && next.delay.Duration == 0 && w.device.IsRotating() {
 		w.waitForFurtherRequests(next)
 	}
 	var batch []*request
-	err := w.device.ScheduleFlush(next.class, func(maxSize int) error {
-		// Taking the batch this late includes the requests that arrived while the disk was busy.
+	files := openFiles{device: w.device}
+	writeBatch := func(maxSize int) {
 		batch = w.queue.takeBatch(next, maxSize)
-		err := w.writeBatch(batch)
+		for _, pending := range batch {
+			pending.err = files.writeRequest(pending)
+		}
+	}
+	// A backlog fills the flush anyway. The disk serves clients while that is encrypted and copied.
+	if next.class == scheduler.Heal && 0 < w.healFlushSize && w.healFlushSize <= min(queuedSize, MaxIdleFlushSize-1) {
+		writeBatch(w.healFlushSize)
+	}
+	err := w.device.ScheduleFlush(next.class, func(maxSize int) error {
+		if batch == nil {
+			writeBatch(maxSize) // This includes the requests that arrived while the disk was busy.
+		}
+		if next.class == scheduler.Heal {
+			w.healFlushSize = maxSize
+		}
+		err := files.syncBatch(batch)
 		w.latestFlush.Store(&Flush{EndTime: time.Now(), IsUnrestricted: maxSize >= MaxIdleFlushSize})
 		return err
 	})
+	files.closeAll()
 	if batch == nil {
 		batch = w.queue.takeBatch(next, 0)
 	}
-	w.wasShared = len(batch) > 1
+	w.wasShared = hasSeveralShards(batch)
 	for _, finished := range batch {
 		finished.err = errors.Join(finished.err, err)
 		if finished.err == nil && finished.delay.OnDurable != nil {
@@ -195,10 +255,11 @@ func (w *Writer) flushNextRequests() {
 }
 
 func (w *Writer) waitForFurtherRequests(first *request) {
-	_, size := w.queue.inspect()
-	if size == first.size && !w.wasShared {
+	// The units of a lone upload do not wait for each other: it could receive nothing during their common flush.
+	if !w.wasShared && !w.queue.hasSeveralShards() {
 		return
 	}
+	_, size := w.queue.inspect()
 	for previousSize := 0; size > previousSize && size < fullBatchSize && time.Since(first.entry.ArrivalTime) < maxBatchingDelay; {
 		previousSize = size
 		time.Sleep(batchingStep)
@@ -245,23 +306,37 @@ func (f *openFiles) writeRequest(pending *request) error {
 
 func (f *openFiles) closeAll() {
 	for _, opened := range f.containers {
-		f.device.CloseContainer(opened.file)
+		_ = opened.file.Close() // the sync has reported every write error
 	}
 }
 
-// writeBatch sets the error of each request whose own write fails, and returns the error of a sync.
-func (w *Writer) writeBatch(batch []*request) (syncErr error) {
-	files := openFiles{device: w.device}
-	defer files.closeAll()
-	for _, pending := range batch {
-		pending.err = files.writeRequest(pending)
-	}
-	for _, written := range files.containers {
+// syncBatch makes the requests of batch durable, which writeRequest has written.
+func (f *openFiles) syncBatch(batch []*request) (syncErr error) {
+	for _, written := range f.containers {
 		if err := written.file.SyncData(); err != nil {
 			syncErr = fmt.Errorf("%w: %w", ErrSyncFailed, err)
 		}
 	}
+	if f.device.IsRotating() {
+		f.evictRequests(batch)
+	}
 	return syncErr
+}
+
+// evictRequests leaves the page cache to the index. Evicting a whole file would start the writeback of the next batch, which
+// a log commit then waits for, and would drop the partial pages that the next unit of each shard continues.
+func (f *openFiles) evictRequests(synced []*request) {
+	for _, written := range synced {
+		for _, chunk := range written.chunks {
+			size := chunk.Offset + int64(len(chunk.Data))
+			if chunk.IsLast {
+				size = alignUp(size)
+			}
+			if file, err := f.openContainer(chunk.Reservation.Container); err == nil {
+				_ = pagecache.Evict(file, chunk.Reservation.Offset, size) // only advice
+			}
+		}
+	}
 }
 
 func (c Chunk) writeTo(file vfs.File) error {

@@ -38,7 +38,10 @@ func (d *Device) RunWatchdog(timeout time.Duration, done <-chan struct{}) {
 	close(d.Hung)
 }
 
-// IsSlow reports whether a running call, or most recent ones, took far longer than on any healthy device.
-func (d *Device) IsSlow() bool {
-	return d.hasStuckCall.Load() || d.Scheduler.IsSlow() || d.flashScheduler.IsSlow()
+// GetDelay returns 0 unless a running call, or most recent ones, took far longer than on any healthy device.
+func (d *Device) GetDelay() time.Duration {
+	if d.hasStuckCall.Load() {
+		return stuckCallDuration
+	}
+	return max(d.Scheduler.GetDeviceDelay(), d.flashScheduler.GetDeviceDelay())
 }

@@ -33,6 +33,7 @@ func newBenchmarkFixture(b *testing.B) *testdisk.Fixture {
 	return testdisk.New(b, func(options *disk.Options) {
 		// Close waits for the running compaction, which covers gigabytes after a bulk load.
 		*options = disk.Options{FS: vfs.Default, Directory: b.TempDir(), Cache: cache, IOTimeout: 10 * time.Minute}
+		options.GetRoundTrip = func() time.Duration { return 0 }
 	})
 }
 

@@ -77,6 +77,9 @@ type Stats struct {
 	CapacityBytes, FreeBytes, UsedBytes uint64
 	// ExtentBytes is the size of the extent shards at the last checkpoint.
 	ExtentBytes uint64
+	// AccountedBytes sums the accounts of Options.MeasureRecord, and DeadShardBytes the shards in the log that are no
+	// longer referenced. Both are those of the last checkpoint.
+	AccountedBytes, DeadShardBytes uint64
 	// IndexBytes is the size of the index. If that is on a hard disk, IndexMemoryBytes is the value of Options,
 	// and IndexEvictedBytes how much of the index the last check had to read again. Otherwise both are 0.
 	IndexBytes, IndexMemoryBytes, IndexEvictedBytes uint64

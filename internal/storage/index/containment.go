@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"skerry/internal/base/fair"
 	"skerry/internal/format/errcode"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/hookfs"
@@ -106,7 +107,7 @@ func (x *Index) scheduleRead(call hookfs.Call, class scheduler.Class) (size int,
 		defer func() { _ = pagecache.Evict(call.File, call.Offset, int64(len(call.Data))) }()
 	}
 	for {
-		err = x.device.RunQueuedForFile(context.Background(), call.Path, class, func() (err error) {
+		err = x.device.RunQueuedForFile(fair.WithOwner(context.Background(), fair.Index), call.Path, class, func() (err error) {
 			size, err = call.Run()
 			return err
 		})

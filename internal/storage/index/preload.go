@@ -2,8 +2,10 @@ package index
 
 import (
 	"context"
+	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +20,9 @@ import (
 const (
 	// preloadReadSize is transferred by a hard disk in about the time of a seek.
 	preloadReadSize = 2 << 20
-	// minReloadInterval is short against the hour in which the log's traffic turns over the page cache.
+	// markInterval is short against the minutes after which proactive reclaim takes a page for idle.
+	markInterval = 20 * time.Second
+	// minReloadInterval bounds how long lookups miss the pages that were evicted nevertheless.
 	minReloadInterval = 30 * time.Second
 	// reloadPauseFactor keeps a disk four fifths idle if the kernel evicts the index as fast as it is read.
 	reloadPauseFactor = 4
@@ -46,8 +50,16 @@ func (p *Preloader) IsRequired() bool { return p.device.IsFileRotating(p.directo
 // GetEvictedBytes returns how much of the index the kernel had evicted between the last two passes of Run.
 func (p *Preloader) GetEvictedBytes() int64 { return p.evictedBytes.Load() }
 
-// Run reads x, and then whatever the kernel evicts, until the device stops.
+// Run reads x, keeps its pages recently used, and reads whatever the kernel evicts, until the device stops.
 func (p *Preloader) Run(x *Index) {
+	var marker sync.WaitGroup
+	defer marker.Wait()
+	// Reading again can take minutes on a busy disk, in which the other pages must not age.
+	marker.Go(func() {
+		for p.IsRequired() && p.device.SleepWhileOnline(markInterval) {
+			p.markTablesUsed(x)
+		}
+	})
 	ignoreProgress := func(float64) {}
 	p.LoadTables(x, ignoreProgress)
 	for delay := minReloadInterval; p.device.SleepWhileOnline(delay); {
@@ -70,6 +82,20 @@ func (p *Preloader) LoadTables(x *Index, reportProgress func(fraction float64)) 
 		completedBytes += selected.end - selected.start
 	}
 	return readBytes
+}
+
+// markTablesUsed keeps the kernel from evicting the index. Most of its pages go hours without a lookup, so they are
+// the least recently used ones, although a miss costs more there than in any other file. Unlike locked pages, they
+// still yield to a shortage of memory. See journal/index-residency.md.
+func (p *Preloader) markTablesUsed(x *Index) {
+	sink, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+	if err != nil {
+		return // The next pass may have a descriptor.
+	}
+	defer sink.Close()
+	for _, selected := range p.selectRanges(x) {
+		p.visitRange(selected, func(file vfs.File, offset int64, size int) { pagecache.MarkUsed(file, offset, size, sink) })
+	}
 }
 
 // tableRange is a part of the table at a path of device.Device.StoredFS.
@@ -130,22 +156,28 @@ func (p *Preloader) selectRanges(x *Index) (selected []tableRange) {
 	return selected
 }
 
-func (p *Preloader) loadRange(selected tableRange, onRead func(completedBytes int64)) (readBytes int64) {
+// visitRange calls visit for each preloadReadSize of selected, unless its table cannot be opened.
+func (p *Preloader) visitRange(selected tableRange, visit func(file vfs.File, offset int64, size int)) {
 	if p.device.GetError() != nil {
-		return 0
+		return
 	}
 	file, err := p.device.StoredFS.Open(selected.path)
 	if err != nil {
-		return 0
+		return
 	}
 	defer file.Close()
 	for offset := selected.start; offset < selected.end; offset += preloadReadSize {
-		size := int(min(selected.end-offset, preloadReadSize))
+		visit(file, offset, int(min(selected.end-offset, preloadReadSize)))
+	}
+}
+
+func (p *Preloader) loadRange(selected tableRange, onRead func(completedBytes int64)) (readBytes int64) {
+	p.visitRange(selected, func(file vfs.File, offset int64, size int) {
 		if pagecache.NeedsDeviceRead(file, offset, size) && p.readRange(file, offset, size) == nil {
 			readBytes += int64(size)
 			onRead(offset + int64(size) - selected.start)
 		}
-	}
+	})
 	return readBytes
 }
 

@@ -88,3 +88,20 @@ func TestOversizedIndexMissesInProportion(t *testing.T) {
 		require.InDelta(t, 25, d.countSlowLookups(), 10)
 	})
 }
+
+func TestIndexWithoutLookupsIsNotReclaimedAsIdle(t *testing.T) {
+	runWithHardDisk(t, func(t *testing.T, d hardDisk) {
+		time.Sleep(time.Second)
+		for range 5 {
+			d.model.ReclaimIdlePages()
+			time.Sleep(time.Minute)
+		}
+		d.model.ReclaimIdlePages()
+		require.Zero(t, d.countSlowLookups())
+		for range 5 {
+			time.Sleep(40 * time.Second)
+			require.Zero(t, d.Stats().IndexEvictedBytes)
+			d.model.ReclaimIdlePages()
+		}
+	})
+}

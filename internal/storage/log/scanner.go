@@ -2,7 +2,6 @@ package log
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 
 	"skerry/internal/base/buffer"
@@ -21,8 +20,6 @@ type Reader struct {
 	// FindBlockStart, if set, returns the start of the device block that holds position. Two direct
 	// reads that shared a block would cost a hard disk a rotation.
 	FindBlockStart func(position uint64) uint64
-	// WindowSize, if set, replaces ScanWindowSize.
-	WindowSize int
 }
 
 // scanner decodes consecutive entries of one segment.
@@ -54,7 +51,7 @@ func (c *scanner) peek(position uint64, size int) ([]byte, error) {
 	remaining := int(c.end - position)
 	size = min(size, remaining)
 	if position+uint64(size) > c.windowStart+uint64(len(c.window)) {
-		windowEnd := position + uint64(cmp.Or(c.reader.WindowSize, ScanWindowSize))
+		windowEnd := position + ScanWindowSize
 		if windowEnd < c.end && c.reader.FindBlockStart != nil {
 			windowEnd = max(position, c.reader.FindBlockStart(windowEnd))
 		}

@@ -23,6 +23,7 @@ const BlockSize = 4096
 type Model interface {
 	IsCached(offset int64, size int) bool
 	Evict(offset, size int64)
+	MarkUsed(offset int64, size int)
 }
 
 // NeedsDeviceRead reports whether reading size bytes at offset waits for a device. It is false for an in-memory file.
@@ -69,6 +70,19 @@ func Evict(file vfs.File, offset, size int64) error {
 		return nil
 	}
 	return unix.Fadvise(int(file.Fd()), offset, size, unix.FADV_DONTNEED)
+}
+
+// MarkUsed makes the kernel count size bytes at offset as recently used, as a read would, but without copying
+// them. It does nothing unless all are cached. sink is /dev/null, open for writing.
+func MarkUsed(file vfs.File, offset int64, size int, sink *os.File) {
+	if !Contains(file, offset, size) {
+		return
+	}
+	if model, isModel := hookfs.UnwrapFile(file).(Model); isModel {
+		model.MarkUsed(offset, size)
+		return
+	}
+	_, _ = unix.Sendfile(int(sink.Fd()), int(file.Fd()), &offset, size) // An error leaves the pages their age.
 }
 
 // Direct is the option to open a file whose I/O bypasses the page cache. Read it with ReadDirect.

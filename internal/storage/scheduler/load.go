@@ -1,8 +1,15 @@
 package scheduler
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
-const loadWindowDuration = time.Second
+const (
+	loadWindowDuration = time.Second
+	// smoothingTime is a time constant. It covers about a hundred reads, which keeps the noise of their utilization below a tenth.
+	smoothingTime = 3 * time.Second
+)
 
 // Load describes the calls that returned in the last one to two seconds.
 type Load struct {
@@ -14,13 +21,23 @@ type Load struct {
 	CommitBytesPerSecond float64
 }
 
+// HasHealingBacklog reports whether healing uses most of the share of a hard disk that it gets under any load.
+func (l Load) HasHealingBacklog() bool {
+	return l.IsRotating && l.Utilization[Heal] > policies[Heal].share*2/3
+}
+
 type loadWindow struct {
 	startTime   time.Time
 	diskTimes   [ClassCount]time.Duration
 	commitBytes int
 }
 
-type loadMeter struct{ previous, current loadWindow }
+type loadMeter struct {
+	previous, current loadWindow
+	// smoothReadUtilization is a moving average for Client reads, as of lastEndTime.
+	smoothReadUtilization float64
+	lastEndTime           time.Time
+}
 
 func (m *loadMeter) advanceWindows(now time.Time) {
 	switch age := now.Sub(m.current.startTime); {
@@ -36,6 +53,17 @@ func (m *loadMeter) advanceWindows(now time.Time) {
 func (m *loadMeter) recordCall(class Class, diskTime time.Duration, endTime time.Time) {
 	m.advanceWindows(endTime)
 	m.current.diskTimes[class] += diskTime
+	m.smoothReadUtilization *= math.Exp(-endTime.Sub(m.lastEndTime).Seconds() / smoothingTime.Seconds())
+	m.lastEndTime = endTime
+	if class == Client {
+		m.smoothReadUtilization += diskTime.Seconds() / smoothingTime.Seconds()
+	}
+}
+
+func (m *loadMeter) computeUtilization(class Class, now time.Time) float64 {
+	m.advanceWindows(now)
+	diskTime := m.previous.diskTimes[class] + m.current.diskTimes[class]
+	return diskTime.Seconds() / now.Sub(m.previous.startTime).Seconds()
 }
 
 // CountCommitBytes adds the size of a commit to the load.
@@ -56,8 +84,7 @@ func (s *Scheduler) GetLoad() Load {
 	load := Load{IsRotating: s.IsRotating()}
 	load.CommitBytesPerSecond = float64(s.load.previous.commitBytes+s.load.current.commitBytes) / elapsed.Seconds()
 	for class := range ClassCount {
-		diskTime := s.load.previous.diskTimes[class] + s.load.current.diskTimes[class]
-		load.Utilization[class] = diskTime.Seconds() / elapsed.Seconds()
+		load.Utilization[class] = s.load.computeUtilization(class, now)
 	}
 	return load
 }

@@ -1,13 +1,18 @@
 package scheduler
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A hard disk serves one class at a time. Client reads come first, because each waits for one particular
 // disk, whereas a write waits only for a quorum. Every other class has a share of the disk's time: it becomes
 // *due*, and overtakes Client reads, when it has waited so long that its mean call would use just that share.
 // Time that Client reads and due classes leave goes to transfers, and only then to further commits.
 //
-// All times here are multiples of measured ones, so they fit any drive. See journal/disk-time-shares.md.
+// A long read runs as a *turn*, which ends as late as the deadlines of the waiting reads and of the commit allow.
+//
+// All times here are multiples of measured ones, so they fit any drive. See journal/disk-time-shares.md and journal/disk-deadlines.md.
 
 // policy holds the parameters of one Class.
 type policy struct {
@@ -27,12 +32,22 @@ var policies = [ClassCount]policy{
 }
 
 const (
-	// readDepth is the number of Client reads that a hard disk gets at once. It serves the nearest first, which
-	// shortens a backlog. A deeper queue is faster still, but lets one owner's reads overtake another's for too long.
-	readDepth = 4
-	// turnSeekCount is the time, in seeks, after which a long read yields. It then needs a seek to continue.
-	// Each waiting Client read shortens the turn by one seek, which the last of them must wait in addition.
-	turnSeekCount = 4
+	// readDeadlineSeekCount is the time, in seeks from the arrival of the oldest, by which the waiting Client reads should have ended.
+	readDeadlineSeekCount = 3
+	// commitDeadlineCount is the time, in commits from the end of the previous one, by which the next should have started.
+	commitDeadlineCount = 4
+	// A transfer for which the commit's deadline leaves less than minTurnHalfSeekCount follows that commit.
+	// It would spend most of its turn on the seek.
+	minTurnHalfSeekCount = 5
+	// healingCommitShare replaces the share of commits while a healing call waits. They then get no spare time, so it sets the latency of writes.
+	healingCommitShare = 1.0 / 3
+	// Client reads use up to peakReadUtilization of a disk at the peak load, with a paused server and a rebuild. Above
+	// that, the deadlines would leave healing only its seeks. So they grow with its square, up to maxDeadlineScale.
+	peakReadUtilization = 0.42
+	maxDeadlineScale    = 3
+	// maxUtilizationWithIdleTime leaves room for the bursts of reads.
+	maxUtilizationWithIdleTime = 0.85
+	unlimitedSlack             = time.Duration(math.MaxInt64)
 )
 
 // dispatchLocked starts the waiting calls that may run at now.
@@ -42,7 +57,7 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 		return
 	}
 	for class := range ClassCount {
-		for s.classes[class].isWaiting() && s.hasRoomLocked(class) {
+		for s.classes[class].isWaiting() && s.hasRoomLocked(class, now) {
 			s.startNextLocked(class, now)
 		}
 	}
@@ -51,7 +66,10 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 func (s *Scheduler) dispatchRotatingLocked(now time.Time) {
 	for {
 		class := s.selectClassLocked(now)
-		if !s.classes[class].isWaiting() || !s.hasRoomLocked(class) {
+		if !s.classes[class].isWaiting() || !s.hasRoomLocked(class, now) {
+			return
+		}
+		if class == Client && s.deferReadLocked(now) {
 			return
 		}
 		s.startNextLocked(class, now)
@@ -59,13 +77,13 @@ func (s *Scheduler) dispatchRotatingLocked(now time.Time) {
 }
 
 // hasRoomLocked reports whether a call of class may run beside the running ones.
-func (s *Scheduler) hasRoomLocked(class Class) bool {
+func (s *Scheduler) hasRoomLocked(class Class, now time.Time) bool {
 	ownCount := s.classes[class].runningCount
 	switch {
 	case !s.IsRotating():
 		return ownCount < policies[class].flashConcurrency
 	case class == Client:
-		return s.runningCount == ownCount && ownCount < readDepth
+		return s.runningCount == ownCount && ownCount < s.readers.computeDepth(now)
 	default:
 		return s.runningCount == 0
 	}
@@ -79,9 +97,11 @@ func (s *Scheduler) selectClassLocked(now time.Time) Class {
 		return Commit
 	case hasTransfer && s.isDueLocked(transfer, now):
 		return transfer
+	case hasTransfer && transfer == Heal && s.lastClass == Heal && !s.canYieldForFreeLocked(now) && s.computeSlackLocked(now) > s.getSeekTimeLocked():
+		return Heal // The turn continues with the next batch, which is often adjacent.
 	case s.classes[Client].isWaiting():
 		return Client
-	case hasTransfer:
+	case hasTransfer && s.computeCommitSlackLocked(now) >= s.scaleDeadlineLocked(s.getSeekTimeLocked()*minTurnHalfSeekCount/2):
 		return transfer
 	default:
 		return Commit
@@ -103,38 +123,94 @@ func (s *Scheduler) findNextTransferLocked() (next Class, found bool) {
 }
 
 func (s *Scheduler) isDueLocked(class Class, now time.Time) bool {
-	return s.classes[class].isWaiting() && !now.Before(s.computeDueTimeLocked(class))
+	if !s.classes[class].isWaiting() || now.Before(s.computeDueTimeLocked(class)) {
+		return false
+	}
+	// Healing that has recently had its share need not interrupt a burst of reads.
+	return class != Heal || s.load.computeUtilization(Heal, now) < policies[Heal].share
 }
 
 // computeDueTimeLocked requires a waiting class that has a share.
 func (s *Scheduler) computeDueTimeLocked(class Class) time.Time {
 	state := &s.classes[class]
 	startTime := state.endTime
-	callTime := state.meanDiskTime
+	callTime, share := state.meanDiskTime, policies[class].share
 	if class == Commit {
 		// Postponing a commit saves only its seek. The transfer of a large group must not lengthen the wait.
-		callTime = min(callTime, s.classes[Client].meanDiskTime*3/2)
+		callTime = s.scaleDeadlineLocked(min(callTime, s.classes[Client].meanDiskTime*3/2))
+		if s.classes[Heal].isWaiting() {
+			share = healingCommitShare
+		}
 	} else {
 		// An occasional transfer is far below its share, but need not delay the reads that it finds.
 		startTime = getLater(startTime, state.queue.Peek().ArrivalTime)
 	}
-	share := policies[class].share
 	return startTime.Add(time.Duration(float64(callTime) * (1 - share) / share))
 }
 
-// mustYield reports whether the long read that has held should stop for a Client read or a commit.
-// Their mean disk times measure a seek.
-func (s *Scheduler) mustYield(held *slot) bool {
+func (s *Scheduler) getSeekTimeLocked() time.Duration { return s.classes[Client].meanDiskTime }
+
+// SetHealingScale multiplies the deadlines at which healing yields a hard disk. A scale below 1 has no effect.
+func (s *Scheduler) SetHealingScale(scale float64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.healingScale = scale
+}
+
+// GetHealingScale returns the argument of SetHealingScale, from 1 to maxDeadlineScale.
+func (s *Scheduler) GetHealingScale() float64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return min(max(1, s.healingScale), maxDeadlineScale)
+}
+
+// scaleDeadlineLocked lengthens delay while healing competes with Client reads above the peak load, or by SetHealingScale.
+func (s *Scheduler) scaleDeadlineLocked(delay time.Duration) time.Duration {
+	if heal := &s.classes[Heal]; !heal.isWaiting() && heal.runningCount == 0 {
+		return delay
+	}
+	overload := s.load.smoothReadUtilization / peakReadUtilization
+	return time.Duration(float64(delay) * min(max(1, overload*overload, s.healingScale), maxDeadlineScale))
+}
+
+// computeCommitSlackLocked returns the time until the deadline of the waiting commit.
+func (s *Scheduler) computeCommitSlackLocked(now time.Time) time.Duration {
+	commits := &s.classes[Commit]
+	if !commits.isWaiting() {
+		return unlimitedSlack
+	}
+	return max(0, commits.endTime.Add(s.scaleDeadlineLocked(commitDeadlineCount*commits.meanDiskTime)).Sub(now))
+}
+
+// computeSlackLocked returns how long a transfer may go on, if the waiting reads and then the commit are to meet their deadlines.
+func (s *Scheduler) computeSlackLocked(now time.Time) time.Duration {
+	slack, reads := s.computeCommitSlackLocked(now), &s.classes[Client].queue
+	if reads.Len() == 0 {
+		return slack
+	}
+	readSlack := reads.Peek().ArrivalTime.Add(s.scaleDeadlineLocked(readDeadlineSeekCount * s.getSeekTimeLocked())).Sub(now)
+	return min(slack, readSlack) - time.Duration(reads.Len())*s.getSeekTimeLocked()
+}
+
+// canYieldForFreeLocked reports whether a Client read waits, and the disk has idle time for the seek back to a healing read.
+// That requires the log on flash, or few writes, and a rebuild that is limited elsewhere.
+func (s *Scheduler) canYieldForFreeLocked(now time.Time) bool {
+	if !s.classes[Client].isWaiting() {
+		return false
+	}
+	utilization := 0.0
+	for class := range ClassCount {
+		utilization += s.load.computeUtilization(class, now)
+	}
+	return utilization < maxUtilizationWithIdleTime
+}
+
+// mustYield reports whether the running read, which has restSize bytes left, should stop for a Client read or a commit.
+func (s *Scheduler) mustYield(class Class, restSize int) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
-	seekCount := turnSeekCount - s.classes[Client].queue.Len()
-	isTurnOver := func(waiting Class) bool {
-		return now.Sub(held.startTime) >= time.Duration(seekCount)*s.classes[waiting].meanDiskTime
-	}
-	delaysRead := s.classes[Client].isWaiting() && isTurnOver(Client)
-	delaysCommit := s.isDueLocked(Commit, now) && isTurnOver(Commit)
-	return delaysRead || delaysCommit
+	return restSize > maxRestSize && s.computeSlackLocked(now) <= 0 || class == Heal && s.canYieldForFreeLocked(now)
 }
 
 func getLater(a, b time.Time) time.Time {

@@ -70,12 +70,13 @@ func (s *Scheduler) Stop(cause error) {
 	}
 }
 
-func (s *Scheduler) acquireSlot(ctx context.Context, class Class, mayRefuse bool) (slot, error) {
+// acquireSlot takes isResumed for the rest of a read that has yielded.
+func (s *Scheduler) acquireSlot(ctx context.Context, class Class, mayRefuse, isResumed bool) (slot, error) {
 	if err := ctx.Err(); err != nil {
 		return slot{}, err
 	}
 	acquired := slot{class: class, owner: fair.GetOwner(ctx), startTime: time.Now()}
-	waiting, err := s.startOrEnqueue(&acquired, mayRefuse)
+	waiting, err := s.startOrEnqueue(&acquired, mayRefuse, isResumed)
 	if waiting == nil {
 		return acquired, err
 	}
@@ -85,17 +86,20 @@ func (s *Scheduler) acquireSlot(ctx context.Context, class Class, mayRefuse bool
 	select {
 	case err = <-waiting.Value:
 	case <-ctx.Done():
-		if s.removeWaiter(class, waiting) {
-			return slot{}, ctx.Err()
+		if err = ctx.Err(); !s.removeWaiter(class, waiting) {
+			err = <-waiting.Value
 		}
-		err = <-waiting.Value
+	}
+	if err != nil {
+		s.abandonSlot(&acquired)
+		return slot{}, err
 	}
 	acquired.startTime = time.Now()
-	return acquired, err
+	return acquired, nil
 }
 
 // startOrEnqueue returns neither a waiter nor an error if call may run at once.
-func (s *Scheduler) startOrEnqueue(call *slot, mayRefuse bool) (*waiter, error) {
+func (s *Scheduler) startOrEnqueue(call *slot, mayRefuse, isResumed bool) (*waiter, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := call.startTime
@@ -106,7 +110,7 @@ func (s *Scheduler) startOrEnqueue(call *slot, mayRefuse bool) (*waiter, error) 
 	switch {
 	case s.stopCause != nil:
 		return nil, s.stopCause
-	case !s.IsRotating() && s.hasRoomLocked(call.class):
+	case !s.IsRotating() && s.hasRoomLocked(call.class, now):
 		s.countRunningLocked(call.class, 1)
 		queue.RecordStart(call.owner, int64(call.estimate), now)
 		return nil, nil
@@ -115,7 +119,12 @@ func (s *Scheduler) startOrEnqueue(call *slot, mayRefuse bool) (*waiter, error) 
 	case queue.Len() >= maxQueuedCalls:
 		return nil, ErrQueueFull
 	}
+	s.countReadsLocked(call, 1, now)
 	waiting := queue.Push(call.owner, int64(call.estimate), make(chan error, 1), now)
+	if isResumed {
+		// The owner's next read often begins where this one ends, and then needs no seek.
+		queue.MoveToFront(waiting)
+	}
 	s.dispatchLocked(now)
 	return waiting, nil
 }
@@ -144,12 +153,26 @@ func (s *Scheduler) removeWaiter(class Class, waiting *waiter) bool {
 
 func (s *Scheduler) startNextLocked(class Class, now time.Time) {
 	s.countRunningLocked(class, 1)
+	s.lastClass = class
 	s.classes[class].queue.Pop(now).Value <- nil
 }
 
 func (s *Scheduler) countRunningLocked(class Class, difference int) {
 	s.classes[class].runningCount += difference
 	s.runningCount += difference
+}
+
+func (s *Scheduler) countReadsLocked(call *slot, difference int, now time.Time) {
+	if call.class == Client && s.IsRotating() {
+		s.readers.countReads(call.owner, difference, now)
+	}
+}
+
+// abandonSlot takes a call that has left its queue without running.
+func (s *Scheduler) abandonSlot(call *slot) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.countReadsLocked(call, -1, time.Now())
 }
 
 func (s *Scheduler) releaseSlot(held *slot) {
@@ -160,8 +183,12 @@ func (s *Scheduler) releaseSlot(held *slot) {
 	diskTime := now.Sub(getLater(held.startTime, s.lastEndTime))
 	s.lastEndTime = now
 	s.countRunningLocked(held.class, -1)
+	s.countReadsLocked(held, -1, now)
 	s.classes[held.class].recordCall(held, diskTime, now)
 	s.load.recordCall(held.class, diskTime, now)
+	if held.owner < fair.TaskCount {
+		s.taskDiskTimes[held.owner].Add(int64(diskTime))
+	}
 	s.judgeCallLocked(held, diskTime, now)
 	s.dispatchLocked(now)
 }

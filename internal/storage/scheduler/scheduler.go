@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"skerry/internal/base/fair"
 )
 
 // Class is a kind of I/O.
@@ -41,16 +43,25 @@ const (
 	// sliceSize is the unit of a long read on a hard disk, whose read-ahead covers the pause between two. The kernel
 	// would split a larger one into several commands, which the drive may serve out of order, with a seek each.
 	sliceSize = 1 << 20
+	// The last maxRestSize bytes of a long read take less time than the seek that would return to them, so it does not yield there.
+	maxRestSize = 5 << 19
 )
 
 // Scheduler is safe for concurrent use. The zero value is ready, and assumes flash.
 type Scheduler struct {
 	isRotating atomic.Bool
+	// taskDiskTimes holds nanoseconds.
+	taskDiskTimes [fair.TaskCount]atomic.Int64
 
 	mutex        sync.Mutex
 	stopCause    error
 	classes      [ClassCount]classState
 	runningCount int
+	readers      readerTable
+	headStart    headStart
+	healingScale float64
+	// lastClass is that of the latest call that left a queue.
+	lastClass Class
 	// lastEndTime is the time at which the latest call returned.
 	lastEndTime                  time.Time
 	load                         loadMeter
@@ -68,7 +79,7 @@ func (s *Scheduler) IsRotating() bool { return s.isRotating.Load() }
 //
 // A buffered write reaches the device when it is synced, so both belong in one call.
 func (s *Scheduler) Run(ctx context.Context, class Class, call func() error) error {
-	held, err := s.acquireSlot(ctx, class, false)
+	held, err := s.acquireSlot(ctx, class, false, false)
 	if err != nil {
 		return err
 	}
@@ -90,7 +101,7 @@ func (s *Scheduler) Read(ctx context.Context, class Class, size int, read func(s
 }
 
 func (s *Scheduler) readUntilPreempted(ctx context.Context, class Class, start, size int, read func(start, end int) error) (end int, err error) {
-	held, err := s.acquireSlot(ctx, class, class == Client && start == 0)
+	held, err := s.acquireSlot(ctx, class, class == Client && start == 0, start > 0)
 	if err != nil {
 		return start, err
 	}
@@ -103,8 +114,7 @@ func (s *Scheduler) readUntilPreempted(ctx context.Context, class Class, start, 
 		if err := read(start, end); err != nil {
 			return start, err
 		}
-		// The last slice takes less time than the seek that would return to it.
-		if end == size || size-end > sliceSize && s.mustYield(&held) {
+		if end == size || s.mustYield(class, size-end) {
 			return end, nil
 		}
 		held.hasSeveralSlices = true

@@ -164,6 +164,52 @@ func TestLargeReadYieldsToACommit(t *testing.T) {
 	})
 }
 
+// startLongRead reads sliceCount slices of half a seek each, and sends name for each.
+func (f *fixture) startLongRead(name string, sliceCount int, slices chan<- string) {
+	f.callers.Go(func() {
+		assert.NoError(f.t, f.Read(f.t.Context(), Heal, sliceCount*sliceSize, func(int, int) error {
+			time.Sleep(seekTime / 2)
+			slices <- name
+			return nil
+		}))
+	})
+	synctest.Wait()
+}
+
+func TestLongReadYieldsAtTheDeadlineOfTheWaitingReads(t *testing.T) {
+	for readCount := 1; readCount < readDeadlineSeekCount; readCount++ {
+		runOnRotatingDisk(t, func(t *testing.T, f *fixture) {
+			f.repeatCall(200, Client, seekTime)
+			f.repeatCall(200, Heal, 10*seekTime)
+			f.startLongRead("long", 100, make(chan string, 100))
+			time.Sleep(10*seekTime - time.Millisecond)
+			startTime := time.Now()
+			completions := make(chan Class, readCount)
+			for range readCount {
+				f.startCall(Client, seekTime, completions)
+			}
+			for range readCount {
+				<-completions
+			}
+			require.Equal(t, readDeadlineSeekCount*seekTime+time.Millisecond, time.Since(startTime), "readCount=%d", readCount)
+		})
+	}
+}
+
+func TestInterruptedReadResumesBeforeTheNextOne(t *testing.T) {
+	runOnRotatingDisk(t, func(t *testing.T, f *fixture) {
+		const sliceCount = 10
+		slices := make(chan string, 2*sliceCount)
+		f.startLongRead("first", sliceCount, slices)
+		f.startLongRead("second", sliceCount, slices)
+		require.NoError(t, f.readBlock(t.Context()))
+		require.Less(t, len(slices), sliceCount)
+		for range sliceCount {
+			require.Equal(t, "first", <-slices)
+		}
+	})
+}
+
 // Each read that times out is replaced by four, which exceeds the disk's capacity. None is canceled.
 func TestDiskRecoversFromStallDespiteRetries(t *testing.T) {
 	runOnRotatingDisk(t, func(t *testing.T, f *fixture) {
@@ -203,7 +249,7 @@ func TestOnlyTheOwnerAboveItsShareIsRefused(t *testing.T) {
 		for range 100 {
 			startTime := time.Now()
 			require.NoError(t, f.readBlock(light))
-			require.LessOrEqual(t, time.Since(startTime), (readDepth+2)*seekTime)
+			require.LessOrEqual(t, time.Since(startTime), (minReadDepth+2)*seekTime)
 			time.Sleep(3 * seekTime)
 		}
 		usages := f.ListUsage()
@@ -221,5 +267,18 @@ func TestHungDiskIsNotReportedAsOverloaded(t *testing.T) {
 			f.callers.Go(func() { assert.NoError(t, f.readBlock(t.Context())) })
 			time.Sleep(time.Second)
 		}
+	})
+}
+
+func TestHealingYieldsAfterOneSliceOnADiskWithIdleTime(t *testing.T) {
+	runOnRotatingDisk(t, func(t *testing.T, f *fixture) {
+		f.repeatCall(200, Client, seekTime)
+		f.repeatCall(200, Heal, seekTime)
+		time.Sleep(3 * loadWindowDuration)
+		f.startLongRead("first", 2, make(chan string, 2))
+		f.startLongRead("second", 2, make(chan string, 2))
+		startTime := time.Now()
+		require.NoError(t, f.readBlock(t.Context()))
+		require.Equal(t, seekTime/2+seekTime, time.Since(startTime))
 	})
 }

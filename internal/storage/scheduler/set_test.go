@@ -2,6 +2,8 @@ package scheduler
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/base/fair"
 	"skerry/internal/testutil/drivemodel"
 	"skerry/internal/testutil/modeldisk"
 	"skerry/internal/testutil/virtualtime"
@@ -26,7 +29,6 @@ const (
 	smallCallSize                      = 32 << 10
 	rebuildBatchSize                   = 9 << 19
 	rebuildConcurrency                 = 12
-	setLoadDuration                    = time.Minute
 )
 
 // modelledDisk is a Scheduler above a modelled drive, with a log that commits in groups.
@@ -35,14 +37,18 @@ type modelledDisk struct {
 	drive         *modeldisk.Disk
 	writes        chan chan<- struct{} // each receives the acknowledgment
 	healReadCount atomic.Int64
+	refusalCount  atomic.Int64
 }
 
 func (d *modelledDisk) readRandomRange(ctx context.Context, class Class, size int) {
 	offset := rand.Int64N(1 << 44)
-	_ = d.Read(ctx, class, size, func(start, end int) error { // fails only if ctx ends
+	err := d.Read(ctx, class, size, func(start, end int) error {
 		d.drive.ReadRange(drivemodel.Range{Start: offset + int64(start), End: offset + int64(end)})
 		return nil
 	})
+	if errors.Is(err, fair.ErrOverloaded) {
+		d.refusalCount.Add(1)
+	}
 }
 
 func (d *modelledDisk) commitWrites() {
@@ -64,6 +70,8 @@ func (d *modelledDisk) commitWrites() {
 // modelledSet holds the disks that remain while one server is paused and one disk is rebuilt.
 type modelledSet struct {
 	disks        []*modelledDisk
+	loadFactor   float64
+	duration     time.Duration
 	workers      sync.WaitGroup
 	rebuiltBytes atomic.Int64
 
@@ -72,7 +80,7 @@ type modelledSet struct {
 }
 
 func (s *modelledSet) generateRequests(ctx context.Context, name string, rate float64, execute func()) {
-	for clock.Sleep(ctx, time.Duration(rand.ExpFloat64()/rate*float64(time.Second))) {
+	for clock.Sleep(ctx, time.Duration(rand.ExpFloat64()/(s.loadFactor*rate)*float64(time.Second))) {
 		s.workers.Go(func() {
 			startTime := time.Now()
 			execute()
@@ -88,7 +96,7 @@ func (s *modelledSet) readOrDecode(missingCount, askedCount, requiredCount int) 
 	if rand.IntN(setDiskCount) >= missingCount {
 		askedCount, requiredCount = 1, 1
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(fair.WithOwner(context.Background(), fair.HashAccessKey("pipeline")))
 	defer cancel()
 	replies := make(chan struct{}, askedCount)
 	for _, index := range rand.Perm(len(s.disks))[:askedCount] {
@@ -139,16 +147,17 @@ func (s *modelledSet) rebuildBatches(ctx context.Context) {
 	}
 }
 
-func simulateFault(t *testing.T, drive string) *modelledSet {
-	s := &modelledSet{latencies: map[string][]time.Duration{}}
+func simulateFault(t *testing.T, drive string, loadFactor, healingScale float64, duration time.Duration) *modelledSet {
+	s := &modelledSet{loadFactor: loadFactor, duration: duration, latencies: map[string][]time.Duration{}}
 	for range setDiskCount - 2 {
 		disk := &modelledDisk{drive: modeldisk.NewWithDrive(drive), writes: make(chan chan<- struct{}, writeRate)}
 		disk.SetRotating(true)
+		disk.SetHealingScale(healingScale)
 		go disk.commitWrites()
 		t.Cleanup(func() { close(disk.writes) })
 		s.disks = append(s.disks, disk)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), setLoadDuration)
+	ctx, cancel := context.WithTimeout(t.Context(), duration)
 	defer cancel()
 	s.workers.Go(func() { s.generateRequests(ctx, "GET", getRate, s.getObject) })
 	s.workers.Go(func() { s.generateRequests(ctx, "range", rangeRate, s.getRange) })
@@ -159,6 +168,19 @@ func simulateFault(t *testing.T, drive string) *modelledSet {
 	s.workers.Wait()
 	time.Sleep(time.Second) // for the commits beyond the quorum
 	return s
+}
+
+func (s *modelledSet) assertResults(t *testing.T, maxP99 time.Duration, minRebuildRate float64) {
+	t.Helper()
+	p99s := map[string]time.Duration{}
+	for name, latencies := range s.latencies {
+		slices.Sort(latencies)
+		p99s[name] = latencies[len(latencies)*99/100].Round(time.Millisecond)
+		assert.LessOrEqual(t, p99s[name], maxP99, "operation=%s", name)
+	}
+	rebuildRate := float64(s.rebuiltBytes.Load()) / s.duration.Seconds()
+	t.Logf("p99=%v rebuild=%.0f MB/s", p99s, rebuildRate/1e6)
+	assert.GreaterOrEqual(t, rebuildRate, minRebuildRate)
 }
 
 // The load is random, so the limits are about a quarter beyond the typical results.
@@ -174,17 +196,38 @@ func TestOnePolicyServesClientsAndARebuildOnEveryDrive(t *testing.T) {
 	} {
 		t.Run(expected.drive, func(t *testing.T) {
 			virtualtime.Test(t, func(t *testing.T) {
-				set := simulateFault(t, expected.drive)
-				p99s := map[string]time.Duration{}
-				for name, latencies := range set.latencies {
-					slices.Sort(latencies)
-					p99s[name] = latencies[len(latencies)*99/100].Round(time.Millisecond)
-					assert.LessOrEqual(t, p99s[name], expected.maxP99, "operation=%s", name)
-				}
-				rebuildRate := float64(set.rebuiltBytes.Load()) / setLoadDuration.Seconds()
-				t.Logf("p99=%v rebuild=%.0f MB/s", p99s, rebuildRate/1e6)
-				assert.GreaterOrEqual(t, rebuildRate, expected.minRebuildRate)
+				simulateFault(t, expected.drive, 1, 1, time.Minute).assertResults(t, expected.maxP99, expected.minRebuildRate)
 			})
 		})
 	}
+}
+
+// With a depth of 4, thousands of reads are refused at three times the peak.
+func TestDisksKeepUpWithAFaultAboveThePeakLoad(t *testing.T) {
+	for _, expected := range []struct {
+		loadFactor     float64
+		maxP99         time.Duration
+		minRebuildRate float64
+	}{
+		{loadFactor: 2, maxP99: 170 * time.Millisecond, minRebuildRate: 27e6},
+		{loadFactor: 3, maxP99: 400 * time.Millisecond, minRebuildRate: 8e6},
+	} {
+		t.Run(fmt.Sprint(expected.loadFactor), func(t *testing.T) {
+			virtualtime.Test(t, func(t *testing.T) {
+				set := simulateFault(t, "datasheet", expected.loadFactor, 1, time.Minute)
+				set.assertResults(t, expected.maxP99, expected.minRebuildRate)
+				var refusalCount int64
+				for _, disk := range set.disks {
+					refusalCount += disk.refusalCount.Load()
+				}
+				assert.Zero(t, refusalCount)
+			})
+		})
+	}
+}
+
+func TestHealingScaleRaisesTheRebuildRate(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		simulateFault(t, "datasheet", 1, 3, 10*time.Second).assertResults(t, 260*time.Millisecond, 78e6)
+	})
 }

@@ -25,6 +25,14 @@ type slownessDetector struct {
 	score         int
 	lastSampleEnd time.Time
 	slowUntil     time.Time
+	delay         time.Duration // service time of the latest slow call
+}
+
+func (d *slownessDetector) getDelay(now time.Time) time.Duration {
+	if now.Before(d.slowUntil) {
+		return d.delay
+	}
+	return 0
 }
 
 func (d *slownessDetector) addSample(startTime, endTime time.Time, serviceTime, slowTime time.Duration) {
@@ -41,7 +49,7 @@ func (d *slownessDetector) addSample(startTime, endTime time.Time, serviceTime, 
 	}
 	switch d.score {
 	case slowScore:
-		d.slowUntil = endTime.Add(probationInterval)
+		d.slowUntil, d.delay = endTime.Add(probationInterval), serviceTime
 	case 0:
 		d.slowUntil = time.Time{}
 	}
@@ -65,10 +73,10 @@ func (s *Scheduler) judgeCallLocked(call *slot, diskTime time.Duration, now time
 	}
 }
 
-// IsSlow reports whether the device's small reads or commits take far longer than on any healthy one.
-func (s *Scheduler) IsSlow() bool {
+// GetDeviceDelay returns the service time of a slow device's small reads or commits, and 0 for any other device.
+func (s *Scheduler) GetDeviceDelay() time.Duration {
 	now := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return now.Before(s.readSlowness.slowUntil) || now.Before(s.commitSlowness.slowUntil)
+	return max(s.readSlowness.getDelay(now), s.commitSlowness.getDelay(now))
 }

@@ -26,27 +26,27 @@ func (f *fixture) repeatCall(count int, class Class, serviceTime time.Duration) 
 func TestDegradedDiskIsSlowUntilItsReadsAreFastAgain(t *testing.T) {
 	runOnBothMedia(t, func(t *testing.T, f *fixture) {
 		for range 3 {
-			require.False(t, f.IsSlow())
+			require.Zero(t, f.GetDeviceDelay())
 			f.repeatCall(1, Client, degradedReadTime)
 			f.repeatCall(3, Commit, seekTime)
 		}
-		require.True(t, f.IsSlow())
+		require.Equal(t, degradedReadTime, f.GetDeviceDelay())
 
 		time.Sleep(probationInterval)
-		require.False(t, f.IsSlow(), "an avoided disk must get another read")
+		require.Zero(t, f.GetDeviceDelay(), "an avoided disk must get another read")
 		f.repeatCall(1, Client, degradedReadTime)
 		for range slowScore {
-			require.True(t, f.IsSlow())
+			require.Equal(t, degradedReadTime, f.GetDeviceDelay())
 			f.repeatCall(1, Client, seekTime)
 		}
-		require.False(t, f.IsSlow())
+		require.Zero(t, f.GetDeviceDelay())
 	})
 }
 
 func TestDiskWithSlowCommitsIsSlow(t *testing.T) {
 	runOnBothMedia(t, func(t *testing.T, f *fixture) {
 		f.repeatCall(slowScore, Commit, 2*slowCommitTime)
-		require.True(t, f.IsSlow())
+		require.Equal(t, 2*slowCommitTime, f.GetDeviceDelay())
 	})
 }
 
@@ -57,7 +57,7 @@ func TestBusyDiskIsNeverSlow(t *testing.T) {
 		for range 1000 {
 			f.callers.Go(func() {
 				f.repeatCall(1, Client, seekTime)
-				assert.False(t, f.IsSlow())
+				assert.Zero(t, f.GetDeviceDelay())
 			})
 		}
 		f.callers.Wait()
@@ -71,6 +71,6 @@ func TestOneStallOfManyCallsDoesNotMakeADiskSlow(t *testing.T) {
 			f.callers.Go(func() { f.repeatCall(1, Client, time.Minute) })
 		}
 		f.callers.Wait()
-		require.False(t, f.IsSlow())
+		require.Zero(t, f.GetDeviceDelay())
 	})
 }

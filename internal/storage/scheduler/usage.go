@@ -26,6 +26,14 @@ func (s *Scheduler) ListUsage() []fair.Usage {
 	})
 }
 
+// GetDiskTime returns the disk time of all calls of task that have returned. It is 0 for an access key.
+func (s *Scheduler) GetDiskTime(task fair.Owner) time.Duration {
+	if task >= fair.TaskCount {
+		return 0
+	}
+	return time.Duration(s.taskDiskTimes[task].Load())
+}
+
 func addUsages(sum, other fair.Usage) fair.Usage {
 	sum.CostRate += other.CostRate
 	sum.StartRate += other.StartRate

@@ -15,7 +15,6 @@ import (
 	"skerry/internal/format/errcode"
 	"skerry/internal/storage/container"
 	"skerry/internal/storage/device"
-	"skerry/internal/storage/pagecache"
 	"skerry/internal/storage/scheduler"
 	"skerry/internal/storage/tablestore"
 	"skerry/internal/storage/volume"
@@ -29,7 +28,7 @@ const (
 	segmentsPerContainer = 128
 	// maxHealFlushSize lets a disk that serves clients receive a rebuild as fast as its sources read. A larger
 	// flush puts the reads that wait behind it into the p99.
-	maxHealFlushSize = 19 << 19 // one batch
+	maxHealFlushSize = 15 << 19
 	// servingUploadBytes is about a second of the flushes of a hard disk that serves clients.
 	servingUploadBytes = 32 << 20
 	// minServingUtilization is the share of time in small reads from which a disk is serving clients.
@@ -180,7 +179,7 @@ func (s *Store) isServingClients() bool {
 // GetUploadSupply returns how many bytes of uploads should wait for the disk at most, and the time since its latest flush.
 func (s *Store) GetUploadSupply() (byteCount int64, idleTime time.Duration) {
 	latest := s.writer.GetLatestFlush()
-	if s.volume.IsRotating() && !latest.IsUnrestricted {
+	if s.volume.IsRotating() && !latest.IsUnrestricted || s.isServingClients() {
 		return servingUploadBytes, time.Since(latest.EndTime)
 	}
 	return 2 * container.MaxIdleFlushSize, time.Since(latest.EndTime) // One flush arrives during the other.
@@ -198,14 +197,6 @@ func (d containerDevice) OpenContainer(id container.ID) (vfs.File, error) {
 	return s.device.FS.OpenReadWrite(s.resolveContainerPath(id), vfs.WriteCategoryUnspecified)
 }
 
-// CloseContainer leaves the page cache to the index where a miss costs a seek.
-func (d containerDevice) CloseContainer(file vfs.File) {
-	if d.store.volume.IsRotating() {
-		_ = pagecache.Evict(file, 0, 0) // only advice
-	}
-	_ = file.Close() // the sync has reported every write error
-}
-
 func (d containerDevice) IsRotating() bool { return d.store.volume.IsRotating() }
 
 func (d containerDevice) IsServingClients() bool { return d.store.isServingClients() }
@@ -216,7 +207,7 @@ func (d containerDevice) ScheduleFlush(class scheduler.Class, flush func(maxSize
 	if s.isServingClients() {
 		maxSize = scheduler.MaxTransferSize
 		if class == scheduler.Heal {
-			maxSize = maxHealFlushSize
+			maxSize = int(maxHealFlushSize * s.device.Scheduler.GetHealingScale())
 		}
 	}
 	s.hasSmallWrites.Store(false)

@@ -114,7 +114,7 @@ func TestInterleavedPartsAreReadWithOneCall(t *testing.T) {
 		}
 		require.Equal(t, before.Reads+1, f.Stats().Reads)
 		require.Less(t, f.Stats().ReadBytes-before.ReadBytes, uint64(len(parts)*(testdisk.LargeShardSize+container.Alignment)))
-		require.Equal(t, []disk.ExtentID{parts[1].ID, parts[2].ID, parts[0].ID, parts[3].ID}, f.ListAllExtents()[:container.GroupLength])
+		require.Equal(t, []disk.ExtentID{parts[1].ID, parts[2].ID, parts[0].ID, parts[3].ID}, f.ListAllExtents()[:len(parts)])
 	})
 }
 

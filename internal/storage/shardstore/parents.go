@@ -31,6 +31,12 @@ func DescribeExtent(extentKey string, records []revisioned.Record) tablestore.Ex
 	return description
 }
 
+// DecodeParent returns the parent in the record of an extent's log entry.
+func DecodeParent(record revisioned.Record) (parent string, err error) {
+	stored, err := decodeExtent([]revisioned.Record{record})
+	return string(stored.Parent), err
+}
+
 func deriveParentKey(stored *storedExtent, extentKey string) string {
 	return escapeParent(string(stored.Parent)) + parentTerminator + extentKey
 }

@@ -3,6 +3,7 @@ package shardstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"skerry/internal/base/clock"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/container"
 	"skerry/internal/storage/device"
@@ -91,15 +93,34 @@ func (s *Store) Run() {
 		if s.isReclamationDeferred() {
 			continue
 		}
+		roundNumber := s.startedRoundCount.Add(1)
 		hasReadMarkers = hasReadMarkers || s.releaseMarkedContainers() == nil
+		isComplete := hasReadMarkers
 		for _, work := range s.beginReclamations() {
 			err := s.reclaimSpace(work)
 			if err != nil && s.device.GetError() == nil {
 				s.volume.Logger.Warn("cannot free container space yet", "container", formatContainerName(work.Container), "error", err)
 			}
 			s.endReclamation(work, err == nil)
+			isComplete = isComplete && err == nil
+		}
+		if isComplete {
+			s.lastCompleteRound.Store(roundNumber)
 		}
 	}
+}
+
+// AwaitReclamation returns once the containers no longer hold the shards that were removed before the call.
+func (s *Store) AwaitReclamation(ctx context.Context) error {
+	for previousRound := s.startedRoundCount.Load(); s.lastCompleteRound.Load() <= previousRound; {
+		if !clock.Sleep(ctx, reclaimInterval/4) {
+			return fmt.Errorf("the space of removed shards is not freed yet: %w", ctx.Err())
+		}
+	}
+	if s.lacksHoles.Load() {
+		return errors.New("the filesystem cannot punch holes, so removed shards stay until their container is empty")
+	}
+	return nil
 }
 
 func (s *Store) beginReclamations() []container.Reclamation {
@@ -184,6 +205,7 @@ func (s *Store) punchHoles(path string, holes []container.Range) error {
 	for _, hole := range holes {
 		err := hookfs.PunchHole(file, hole.Offset, hole.Size)
 		if errors.Is(err, errors.ErrUnsupported) {
+			s.lacksHoles.Store(true)
 			s.volume.Logger.Warn("the filesystem cannot punch holes, so space returns only when a container is empty", "path", path)
 			return nil
 		}

@@ -47,6 +47,10 @@ type Store struct {
 	creation singleflight.Group
 	// reclaimCount rises before the reclaimer punches holes, so that a read can detect the race.
 	reclaimCount atomic.Uint64
+	// startedRoundCount counts the rounds of Run, and lastCompleteRound is the number of the latest without an error.
+	startedRoundCount, lastCompleteRound atomic.Uint64
+	// lacksHoles is set once the filesystem has refused to punch a hole.
+	lacksHoles atomic.Bool
 	// reclaimAfter is nil until DeferReclamation is called.
 	reclaimAfter atomic.Pointer[time.Time]
 	// hasSmallWrites is set by an awaited write of a record without extents, and cleared by each flush.

@@ -44,6 +44,13 @@ func (a accounts) clone() accounts {
 	return a
 }
 
+func (a accounts) sumBytes() (size int64) {
+	for _, totals := range a.byName {
+		size += totals.Bytes
+	}
+	return size
+}
+
 // addKey adds (sign = 1) or subtracts (sign = -1) the revisions of one key.
 func (a *accounts) addKey(measure MeasureFunc, key string, records []revisioned.Record, sign int64) {
 	if len(records) == 0 {

@@ -1,6 +1,7 @@
 package tablestore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,11 +39,11 @@ type BulkLoader struct {
 	// PacksRows requires format version 5.
 	PacksRows bool
 
-	directory string
-	options   *pebble.Options
-	spans     []log.Span
-	measure   MeasureFunc
-	describe  DescribeFunc
+	directory, indexDirectory string
+	options                   *pebble.Options
+	spans                     []log.Span
+	measure                   MeasureFunc
+	describe                  DescribeFunc
 
 	mutex      sync.Mutex // protects the following fields
 	tablePaths []string
@@ -50,8 +51,15 @@ type BulkLoader struct {
 }
 
 // NewBulkLoader returns a loader for the segments at the sorted spans. Its caller creates their files.
-func NewBulkLoader(directory string, options *pebble.Options, spans []log.Span, measure MeasureFunc, describe DescribeFunc) *BulkLoader {
-	return &BulkLoader{directory: directory, options: options, spans: spans, measure: measure, describe: describe}
+func NewBulkLoader(directory string, options *pebble.Options, spans []log.Span, measure MeasureFunc, describe DescribeFunc) (*BulkLoader, error) {
+	indexDirectory, err := FindIndexDirectory(directory)
+	return &BulkLoader{directory: directory, indexDirectory: indexDirectory, options: options, spans: spans, measure: measure, describe: describe}, err
+}
+
+// FindIndexDirectory returns the path of the index of the disk in directory, which may be on flash.
+func FindIndexDirectory(directory string) (string, error) {
+	flashDirectory, err := volume.ReadFlashDirectory(vfs.Default, directory)
+	return filepath.Join(cmp.Or(flashDirectory, directory), volume.IndexDirectory), err
 }
 
 func (l *BulkLoader) newSummary() *summary {
@@ -86,7 +94,7 @@ func (l *BulkLoader) assignTablePath() string {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	// A filesystem places a file near its directory.
-	path := filepath.Join(l.directory, volume.IndexDirectory, fmt.Sprintf("%d.loaded", len(l.tablePaths)))
+	path := filepath.Join(l.indexDirectory, fmt.Sprintf("%d.loaded", len(l.tablePaths)))
 	l.tablePaths = append(l.tablePaths, path)
 	return path
 }
@@ -232,7 +240,10 @@ func copyRows(db *pebble.DB) (*pebble.Batch, error) {
 
 // updateIndex opens the index of a closed disk, and stores the summary that update has changed.
 func updateIndex(directory string, options *pebble.Options, update func(*pebble.DB, *summary) error) (err error) {
-	path := filepath.Join(directory, volume.IndexDirectory)
+	path, err := FindIndexDirectory(directory)
+	if err != nil {
+		return err
+	}
 	db, err := pebble.Open(path, options)
 	if err != nil {
 		return err

@@ -137,6 +137,9 @@ func (s *Store) dropSegments(obsolete []log.Span, position uint64) *catalog {
 	s.log.DropSegments(obsolete)
 	for _, dropped := range obsolete {
 		s.damage.removeSegment(dropped.Start)
+		if usage := s.summary.findUsage(dropped.Start); usage != nil && usage.Start == dropped.Start {
+			s.deadShardBytes -= usage.getDeadShardBytes()
+		}
 		s.history.skippedEntries = slices.DeleteFunc(s.history.skippedEntries, func(skipped log.Span) bool { return dropped.Contains(skipped.Start) })
 	}
 	if s.log.FindSegment(0).Start >= s.incompleteLogEnd {
@@ -185,6 +188,7 @@ func (s *Store) publishSummary(current summary) {
 	created := s.index.NewSnapshot()
 	s.measureIndex()
 	retainedBytes := current.sumRetainedBytes()
+	accountedBytes, deadShardBytes := current.accounts.sumBytes(), current.sumDeadShardBytes()
 	s.mutex.Lock()
 	previous := s.snapshot
 	s.snapshot = created
@@ -192,8 +196,9 @@ func (s *Store) publishSummary(current summary) {
 		clear(s.prefetchedRows)
 	}
 	s.summary = current
+	s.accountedBytes, s.deadShardBytes = accountedBytes, deadShardBytes
 	s.checkpointLogSize = s.log.GetSize() - int64(s.log.GetEnd()-current.position)
-	s.maxLogSize = retainedBytes + s.computeActiveGarbageLimit(retainedBytes)
+	s.maxLogSize = retainedBytes + s.computeActiveGarbageLimit(retainedBytes, current.recordCount)
 	s.frozen = &overlay{}
 	s.history.recordFloor = max(s.history.recordFloor, current.recordFloor)
 	s.history.changeFloor = max(s.history.changeFloor, current.changeFloor)

@@ -26,6 +26,9 @@ const (
 	// These bound the entries that compaction holds in memory to sort them.
 	maxRelocationBatchSize  = 16 << 20
 	maxRelocationBatchCount = 64 << 10
+	// A log with less than minLogBytesPerRecord is not compacted while the disk has space. The marks and padding of tiny records
+	// are a large share of it, but the copies and their index rows would write several times the bytes that they free.
+	minLogBytesPerRecord = 768
 	// incompleteLogDelay lets the repairs or the catch-up of a disk precede the rewrite of its incomplete log.
 	incompleteLogDelay = time.Minute
 )
@@ -50,6 +53,9 @@ func (s *Store) runCompactor() {
 		select {
 		case <-s.device.Stopped:
 			return
+		case request := <-s.erasureRequests:
+			request.result <- c.eraseSegment(request.segmentStart)
+			continue
 		case <-s.compactionSignal:
 		}
 		if s.device.LacksDescriptors.Load() {
@@ -109,13 +115,13 @@ func (s *Store) hasUnexaminedLog() bool {
 	return int64(s.log.GetEnd()-s.summary.position) > s.volume.GetLogReserve()/16
 }
 
-func (s *Store) computeActiveGarbageLimit(retainedBytes int64) int64 {
-	return retainedBytes/4 + 4*s.options.SegmentSize
+func (s *Store) computeActiveGarbageLimit(retainedBytes, recordCount int64) int64 {
+	return max(retainedBytes/4, recordCount*minLogBytesPerRecord-retainedBytes) + 4*s.options.SegmentSize
 }
 
 // computeGarbageLimit returns the garbage, in bytes, above which compaction starts. It is higher
 // under writes, because a segment that waits has fewer live entries to copy.
-func (c *compactor) computeGarbageLimit(retainedBytes int64) int64 {
+func (c *compactor) computeGarbageLimit(retainedBytes, recordCount int64) int64 {
 	s, segmentSize := c.store, c.store.options.SegmentSize
 	if head := s.Head().Position; int64(head-c.lastActiveHead) > segmentSize/8 {
 		c.lastActiveHead = head
@@ -125,9 +131,9 @@ func (c *compactor) computeGarbageLimit(retainedBytes int64) int64 {
 	case s.volume.Space.IsLow():
 		return retainedBytes/50 + segmentSize/32
 	case time.Since(c.lastActiveTime) < s.options.CheckpointInterval:
-		return s.computeActiveGarbageLimit(retainedBytes)
+		return s.computeActiveGarbageLimit(retainedBytes, recordCount)
 	default:
-		return retainedBytes/10 + segmentSize/8
+		return max(retainedBytes/10, recordCount*minLogBytesPerRecord-retainedBytes) + segmentSize/8
 	}
 }
 
@@ -152,7 +158,7 @@ func (c *compactor) selectSegments() (selected []log.Span, oversized []segmentUs
 	s.mutex.Lock()
 	candidates := s.listCandidatesLocked()
 	firstDamagedStart := s.damage.findFirstStart()
-	indexBytes := s.indexTableBytes
+	indexBytes, recordCount := s.indexTableBytes, s.summary.recordCount
 	s.mutex.Unlock()
 
 	isLow := s.volume.Space.IsLow()
@@ -173,7 +179,7 @@ func (c *compactor) selectSegments() (selected []log.Span, oversized []segmentUs
 			removalBytes += usage.removalBytes
 		}
 	}
-	limit := max(c.computeGarbageLimit(retainedBytes), minGarbageLimit)
+	limit := max(c.computeGarbageLimit(retainedBytes, recordCount), minGarbageLimit)
 	removalLimit := limit
 	if s.volume.Space.IsCritical() {
 		// The usual share of a large log exceeds the whole reserve.

@@ -81,6 +81,7 @@ func TestArchivedChangesAreBounded(t *testing.T) {
 			_, err := f.Put(testdisk.FormatKey(index), revisioned.Record{}, nil, nil)
 			require.NoError(t, err)
 			require.NoError(t, f.Mark(testdisk.FormatKey(index), revisioned.Revision{}))
+			require.NoError(t, f.SetState("garbage", make([]byte, 1000)))
 		}
 		testdisk.WaitForMaintenance()
 		f.PutKeys(1, 1)
@@ -93,4 +94,29 @@ func TestArchivedChangesAreBounded(t *testing.T) {
 	}, func(options *disk.Options) {
 		options.MinArchivedChanges, options.CheckpointKeyCount = minArchivedChanges, 0
 	})
+}
+
+func TestBulkLoadOfTinyRecordsIsNotCompacted(t *testing.T) {
+	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
+		const keyCount, groupSize = 4000, 40
+		revision := revisioned.Revision{Token: 1}
+		for index := range keyCount {
+			_, err := f.Put(testdisk.FormatKey(index), revisioned.Record{Revision: revision}, make([]byte, 20), nil)
+			require.NoError(t, err)
+			require.NoError(t, f.Mark(testdisk.FormatKey(index), revision))
+			if index%groupSize == groupSize-1 {
+				require.NoError(t, f.Sync(t.Context()))
+			}
+		}
+		testdisk.WaitForMaintenance()
+		require.Zero(t, f.Stats().ReclaimedBytes)
+
+		for index := range keyCount {
+			require.NoError(t, f.Remove(testdisk.FormatKey(index), revision))
+			if index%groupSize == groupSize-1 {
+				testdisk.WaitForMaintenance()
+			}
+		}
+		require.Less(t, f.Log.GetSize(), 2*f.Options.SegmentSize, "the allowance must end with its records")
+	}, func(options *disk.Options) { options.CheckpointKeyCount = 0 })
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"skerry/internal/base/fair"
 	"skerry/internal/format/errcode"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/scheduler"
@@ -54,7 +55,7 @@ func (s *Store) verifyAndRepairTable(path string, options sstable.ReaderOptions)
 	}
 	data := make([]byte, info.Size())
 	readAndValidate := func(priority scheduler.Class) error {
-		if err := s.device.ReadFileAt(context.Background(), path, data, 0, priority); err != nil {
+		if err := s.device.ReadFileAt(fair.WithOwner(context.Background(), fair.Sweep), path, data, 0, priority); err != nil {
 			return err
 		}
 		return validateTable(data, options)

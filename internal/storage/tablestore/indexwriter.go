@@ -68,6 +68,7 @@ func (s *Store) applyOverlay(changes *overlay, previous summary, spans []log.Spa
 	for _, removal := range changes.removals {
 		w.summary.findUsage(removal.Position).removalBytes += int64(removal.Size)
 	}
+	w.summary.accountAppendedShards(changes.shards)
 	err := w.commitBatch(changes, recordFloor > previous.recordFloor)
 	s.index.AddObsoleteBytes(w.summary.replacedRowBytes - previous.replacedRowBytes)
 	return w.summary, errors.Join(err, w.batch.Close())
@@ -96,6 +97,12 @@ func (w *indexWriter) commitBatch(changes *overlay, discardsRecords bool) error 
 	if err := w.mergeTables(changes); err != nil {
 		return err
 	}
+	w.summary.stampDeadShards(changes.isRebuild)
+	if w.packsRows {
+		if err := w.batch.Set(deadShardsKey, w.summary.encodeDeadShards(), nil); err != nil {
+			return err
+		}
+	}
 	if err := w.batch.Set([]byte{summaryPrefix}, w.summary.encode(), nil); err != nil {
 		return err
 	}
@@ -110,7 +117,9 @@ func (w *indexWriter) discardRecords() error {
 	w.summary.recordCount = 0
 	clear(w.summary.accounts.byName)
 	for index := range w.summary.usage {
-		w.summary.usage[index].liveBytes[log.RecordTable] = 0
+		usage := &w.summary.usage[index]
+		usage.dead.size += usage.liveBytes[log.RecordTable]
+		usage.liveBytes[log.RecordTable] = 0
 	}
 	return w.batch.DeleteRange(appendIndexKey(nil, log.RecordTable, ""), appendIndexKey(nil, log.RecordTable+1, ""), nil)
 }

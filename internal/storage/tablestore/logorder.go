@@ -1,60 +1,86 @@
 package tablestore
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
+	"strings"
+	"sync/atomic"
 
 	"skerry/internal/base/worker"
 	"skerry/internal/format/revisioned"
-	"skerry/internal/storage/log"
-	"skerry/internal/storage/scheduler"
 )
 
 const (
-	// maxInlineEntrySize covers an entry with the body of the largest inline object.
-	maxInlineEntrySize    = 136 << 10
-	maxScannedRecordCount = 8192
-	// ScanMarkedRecords looks up its entries in chunks of lookupChunkSize, lookupConcurrency at a time.
+	// keysPerView bounds the time for which ListInLogOrder keeps obsolete tables of the index from being deleted.
+	keysPerView = 1 << 16
+	// GetMarkedRecords looks up its keys in chunks of lookupChunkSize, lookupConcurrency at a time.
 	lookupChunkSize   = 64
 	lookupConcurrency = 4
 )
 
-// ScanMarkedRecords returns the marked records in about size bytes of the log, in order from a position
-// (0, next of an earlier call, or one of the change log). It omits obsolete entries, so a page may be empty before done.
-// It handles damaged entries as ScanLog does.
-func (s *Store) ScanMarkedRecords(ctx context.Context, from uint64, size int, priority scheduler.Class) (marked []ShardRef, next uint64, done bool, err error) {
-	var entries []ShardRef
-	// A hard disk serves one long read in larger turns than several short ones. The scan ends a little
-	// before the window, so that its last entry needs no further read.
-	reader := s.log.NewReader(ctx, priority)
-	reader.WindowSize = size
-	next, done, err = s.visitLogEntries(reader, from, size-min(size/4, maxInlineEntrySize), func(e *log.Entry) bool {
-		if e.Table == log.RecordTable && e.Kind.HasRecord() {
-			entries = append(entries, ShardRef{Key: e.Key, Record: revisioned.Record{Location: e.Location}})
+// LocatedKey is a key with the log position of its oldest revision.
+type LocatedKey struct {
+	Key      string
+	Position uint64
+}
+
+// ListInLogOrder returns the first maxCount keys whose oldest revision is at or after the position from, and whether
+// no other follows. It scans the whole index and does not read the log. It adds each visited key to scannedCount.
+//
+// A position only rises, so consecutive calls return each key that exists throughout them at least once.
+func (s *Store) ListInLogOrder(ctx context.Context, from uint64, maxCount int, scannedCount *atomic.Uint64) (keys []LocatedKey, isLast bool, err error) {
+	end := uint64(math.MaxUint64)
+	keepFirst := func() {
+		slices.SortFunc(keys, func(a, b LocatedKey) int { return cmp.Compare(a.Position, b.Position) })
+		if len(keys) > maxCount {
+			end = keys[maxCount].Position
+			keys = slices.Delete(keys, maxCount, len(keys))
 		}
-		return len(entries) < maxScannedRecordCount
-	})
-	if err != nil {
-		return nil, from, false, err
+	}
+	for start, hasMore := "", true; hasMore; hasMore = start != "" {
+		start, err = s.ScanPage(start, keysPerView, func(key string, records []revisioned.Record) bool {
+			scannedCount.Add(1)
+			if position := records[0].Location.Position; position >= from && position < end {
+				keys = append(keys, LocatedKey{Key: strings.Clone(key), Position: position})
+			}
+			if len(keys) > maxCount+maxCount/4 {
+				keepFirst()
+			}
+			return true
+		})
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return nil, false, err
+		}
+	}
+	keepFirst()
+	return keys, end == math.MaxUint64, nil
+}
+
+// GetMarkedRecords returns the marked record of each of keys that has one, in their order.
+func (s *Store) GetMarkedRecords(keys []LocatedKey) (marked []ShardRef, err error) {
+	entries := make([]ShardRef, len(keys))
+	for index, located := range keys {
+		entries[index].Key = located.Key
 	}
 	chunks := slices.Collect(slices.Chunk(entries, lookupChunkSize))
 	errs := make([]error, len(chunks))
-	worker.RunConcurrently(chunks, lookupConcurrency, func(index int, chunk []ShardRef) { errs[index] = s.loadCurrentRecords(chunk) })
+	worker.RunConcurrently(chunks, lookupConcurrency, func(index int, chunk []ShardRef) { errs[index] = s.loadOldestRecords(chunk) })
 	marked = slices.DeleteFunc(entries, func(entry ShardRef) bool { return entry.Record.Flags&revisioned.Marked == 0 })
-	return marked, next, done, errors.Join(errs...)
+	return marked, errors.Join(errs...)
 }
 
-// loadCurrentRecords completes each Record whose location holds the oldest revision of its key. Only that can be marked.
-func (s *Store) loadCurrentRecords(entries []ShardRef) error {
+// loadOldestRecords sets each Record to the oldest revision of its key. Only that can be marked.
+func (s *Store) loadOldestRecords(entries []ShardRef) error {
 	for index := range entries {
-		entry := &entries[index]
-		records, err := s.Get(entry.Key)
+		records, err := s.Get(entries[index].Key)
 		if err != nil {
 			return err
 		}
-		if len(records) > 0 && records[0].Location.Position == entry.Record.Location.Position {
-			entry.Record = records[0]
+		if len(records) > 0 {
+			entries[index].Record = records[0]
 		}
 	}
 	return nil

@@ -1,16 +1,16 @@
 package tablestore_test
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format/revisioned"
-	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/testdisk"
 )
 
-func TestScanMarkedRecords(t *testing.T) {
+func TestListInLogOrder(t *testing.T) {
 	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
 		f.PutKeys(4, 1)
 		require.NoError(t, f.PutKey(0, 2))
@@ -22,12 +22,14 @@ func TestScanMarkedRecords(t *testing.T) {
 
 		var actual []revisioned.Change
 		for position, isDone := uint64(0), false; !isDone; {
-			marked, next, done, err := f.ScanMarkedRecords(t.Context(), position, 3000, disk.Heal)
+			keys, isLast, err := f.ListInLogOrder(t.Context(), position, 2, &atomic.Uint64{})
+			require.NoError(t, err)
+			marked, err := f.GetMarkedRecords(keys)
 			require.NoError(t, err)
 			for _, entry := range marked {
 				actual = append(actual, revisioned.Change{Key: entry.Key, Revision: entry.Record.Revision})
 			}
-			position, isDone = next, done
+			position, isDone = keys[len(keys)-1].Position+1, isLast
 		}
 		describe := func(index int, token uint64) revisioned.Change {
 			return revisioned.Change{Key: testdisk.FormatKey(index), Revision: revisioned.Revision{Token: token}}

@@ -132,6 +132,10 @@ type overlay struct {
 	liveBytes int64
 	// removals locates the KindRemove entries, for space accounting.
 	removals []revisioned.Location
+	// shards lists every entry with a shard, also those that a later one has replaced.
+	shards []appendedShard
+	// isRebuild is set for entries that an earlier index has reflected.
+	isRebuild bool
 	// archivedChanges are the change log entries of segments under compaction.
 	archivedChanges []loggedChange
 }
@@ -139,6 +143,7 @@ type overlay struct {
 // add applies e, whose Header must not alias a reusable buffer.
 func (o *overlay) add(e *log.Entry, describeExtent DescribeFunc) {
 	o.addOperation(e.Table, e.Key, e.Operation)
+	o.addShard(e)
 	if e.Kind == log.KindRemove {
 		o.removals = append(o.removals, e.Location)
 	} else if e.Table == log.ExtentTable {
@@ -188,7 +193,7 @@ func (o *overlay) seekKey(t log.Table, start string) (first string, found bool) 
 
 // withoutRecords returns an overlay that shares the other tables with o. Neither may be modified.
 func (o *overlay) withoutRecords() *overlay {
-	result := &overlay{removals: o.removals, archivedChanges: o.archivedChanges}
+	result := &overlay{removals: o.removals, shards: o.shards, archivedChanges: o.archivedChanges}
 	copy(result.tables[:log.RecordTable], o.tables[:])
 	return result
 }

@@ -238,6 +238,9 @@ func (r *recovery) openVerifiedIndex() error {
 	if err == nil {
 		stored.repacking, err = readRepacking(r.index.DB)
 	}
+	if err == nil {
+		err = stored.loadDeadShards(r.index.DB)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -284,6 +287,7 @@ func (r *recovery) indexReplayedEntries(end uint64) error {
 			return err
 		}
 	}
+	r.active.isRebuild = r.catalog.rebuildingIndex
 	r.freezeOverlayLocked(end)
 	return r.indexFrozenOverlay()
 }
@@ -292,6 +296,7 @@ func (r *recovery) indexReplayedEntries(end uint64) error {
 // cannot be told from later damage to an acknowledged entry.
 func (r *recovery) skipDamagedEntry(e *log.Entry) error {
 	r.reportDamagedSegment(e.Location.Position)
+	r.active.addInvalidBytes(e)
 	var intactLogEnd uint64
 	if r.lastGroup.Contains(e.Location.Position) {
 		r.device.CorruptCount.Add(1)
@@ -306,7 +311,11 @@ func (r *recovery) skipDamagedEntry(e *log.Entry) error {
 }
 
 func (r *recovery) replayEntry(e *log.Entry) error {
-	if e.Kind == log.KindPadding || r.history.isSkipped(e) {
+	if e.Kind == log.KindPadding {
+		return nil
+	}
+	if r.history.isSkipped(e) {
+		r.active.addInvalidBytes(e)
 		return nil
 	}
 	// A disk that reported an interrupted write would count as a possible acknowledgment. With enough such
@@ -321,6 +330,7 @@ func (r *recovery) replayEntry(e *log.Entry) error {
 		r.history.addSkippedEntry(e)
 	}
 	if followsLoss || r.history.isDiscarded(e) {
+		r.active.addShard(e)
 		return nil
 	}
 	// The entry that repaired this shard may be lost. Compaction reports the shard if it is still current.

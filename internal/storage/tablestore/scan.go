@@ -2,6 +2,7 @@ package tablestore
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,6 +15,22 @@ import (
 // at seekTo if that is above key, and otherwise at the next key. visit may call the Store.
 func (s *Store) Scan(start, end string, visit func(key string, records []revisioned.Record) (seekTo string, more bool)) error {
 	return s.scanTable(log.RecordTable, start, end, visit)
+}
+
+// ScanPage visits up to maxCount keys from start on, or until visit returns false. It returns the
+// start of the next page, or "" after the last. The arguments of visit are valid only during the call.
+func (s *Store) ScanPage(start string, maxCount int, visit func(key string, records []revisioned.Record) (more bool)) (next string, err error) {
+	hasRoom := true
+	err = s.Scan(start, "", func(key string, records []revisioned.Record) (string, bool) {
+		if !hasRoom {
+			next = strings.Clone(key)
+			return "", false
+		}
+		maxCount--
+		hasRoom = visit(key, records) && maxCount > 0
+		return "", true
+	})
+	return next, err
 }
 
 func (s *Store) scanTable(t log.Table, start, end string, visit func(string, []revisioned.Record) (string, bool)) error {

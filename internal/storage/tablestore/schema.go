@@ -78,6 +78,8 @@ type segmentUsage struct {
 	log.Span
 	liveBytes    [log.TableCount]int64
 	removalBytes int64
+	// dead is stored in a row of its own.
+	dead deadShards
 }
 
 func (u *segmentUsage) getRetainedBytes() int64 {
@@ -127,6 +129,7 @@ func (m *summary) accountRecords(t log.Table, records []revisioned.Record, sign 
 	for index := range records {
 		if usage := m.findUsage(records[index].Location.Position); usage != nil {
 			usage.liveBytes[t] += sign * int64(records[index].Location.Size)
+			usage.dead.size -= sign * int64(measureShard(t, &records[index]))
 		}
 	}
 }

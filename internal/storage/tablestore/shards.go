@@ -187,20 +187,16 @@ func (s *Store) VerifyLog(ctx context.Context, from uint64, maxSize int) (result
 }
 
 // visitLogEntries passes the valid entries in about maxSize bytes to visit, until that returns false.
-// A WindowSize of reader must be at least maxSize, and covers all segments together.
 func (s *Store) visitLogEntries(reader log.Reader, from uint64, maxSize int, visit func(*log.Entry) bool) (next uint64, done bool, err error) {
 	logEnd := s.log.GetEnd()
 	reader.FindBlockStart = func(position uint64) uint64 {
 		return position - (position-s.log.FindSegment(position).Start)%pagecache.BlockSize
 	}
-	scannedSize, windowSize := 0, reader.WindowSize
+	scannedSize := 0
 	hasCapacity := true
 	for next = from; next < logEnd && hasCapacity; {
 		source := s.log.FindSegment(next)
 		next = max(next, source.Start)
-		if windowSize > 0 {
-			reader.WindowSize = windowSize - scannedSize
-		}
 		err = reader.Scan(log.Span{Start: next, End: source.End}, func(e *log.Entry) bool {
 			if e.Kind.IsValid() {
 				hasCapacity = visit(e)

@@ -61,6 +61,7 @@ type Store struct {
 
 	checkpointSignal, compactionSignal worker.Wakeup
 	checkpointRequests                 chan checkpointRequest
+	erasureRequests                    chan erasureRequest
 
 	// compactedRowBytes, if set, is summary.replacedRowBytes from when the index last had no obsolete rows.
 	// After Recover, only the compaction goroutine uses it.
@@ -84,6 +85,8 @@ type Store struct {
 	prefetchedRows map[string][]byte
 	// indexTableBytes is the part of indexBytes in current tables.
 	indexTableBytes int64
+	// accountedBytes and deadShardBytes are sums over summary.
+	accountedBytes, deadShardBytes int64
 	// maxLogSize is the size at which the log may exceed its garbage limit.
 	maxLogSize int64
 	// checkpointLogSize is the size of the part of the log from which maxLogSize was computed.
@@ -107,6 +110,7 @@ func New(v *volume.Volume, entries *wal.Log, options Options) *Store {
 		checkpointSignal:   worker.NewWakeup(),
 		compactionSignal:   worker.NewWakeup(),
 		checkpointRequests: make(chan checkpointRequest),
+		erasureRequests:    make(chan erasureRequest),
 		state:              map[string][]byte{},
 		active:             &overlay{},
 	}
@@ -139,6 +143,7 @@ type Usage struct {
 	RecordCount, ExtentBytes uint64
 	// ExtentFileBytes is the part of ExtentBytes outside the log.
 	ExtentFileBytes                                 uint64
+	AccountedBytes, DeadShardBytes                  uint64
 	IndexBytes, IndexMemoryBytes, IndexEvictedBytes uint64
 	LogIncomplete                                   bool
 	// LogReproducesIndex is false if a rebuild of the index would count as a loss of records.
@@ -153,6 +158,8 @@ func (s *Store) GetUsage() Usage {
 		RecordCount:        uint64(max(s.summary.recordCount, int64(len(s.active.tables[log.RecordTable].byKey)))),
 		ExtentBytes:        uint64(s.summary.sumExtentBytes()),
 		ExtentFileBytes:    uint64(s.summary.extentFileBytes),
+		AccountedBytes:     uint64(s.accountedBytes),
+		DeadShardBytes:     uint64(s.deadShardBytes),
 		IndexBytes:         s.indexBytes,
 		LogIncomplete:      s.damage.hasUnreportedKeys(),
 		LogReproducesIndex: !s.history.logIncomplete,

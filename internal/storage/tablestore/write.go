@@ -138,7 +138,7 @@ func (s *Store) admitLocked(e *log.Entry, class volume.SpaceClass) error {
 // garbage of the latest checkpoint.
 func (s *Store) isCheckpointDueLocked() bool {
 	size := int64(s.log.GetEnd() - s.activeStart)
-	maxLogSize := max(s.maxLogSize, s.active.liveBytes+s.computeActiveGarbageLimit(s.active.liveBytes))
+	maxLogSize := max(s.maxLogSize, s.active.liveBytes+s.computeActiveGarbageLimit(s.active.liveBytes, int64(s.active.keyCount)))
 	switch {
 	case s.active.keyCount >= s.options.CheckpointKeyCount || size >= s.options.CheckpointBytes:
 		return true

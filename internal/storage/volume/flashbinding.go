@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/storage/bodycache"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/encryption"
 	"skerry/internal/storage/flash"
@@ -195,7 +196,8 @@ func (v *Volume) detachFlash(directory string, catalog Catalog) error {
 		return err
 	}
 	// A worn device becomes read-only.
-	if err := v.Device.StoredFS.RemoveAll(directory); err != nil {
+	bodyCacheDirectory := path.Join(path.Dir(directory), bodycache.DirectoryName) // No server would expire its entries.
+	if err := errors.Join(v.Device.StoredFS.RemoveAll(directory), v.Device.StoredFS.RemoveAll(bodyCacheDirectory)); err != nil {
 		v.Logger.Warn("cannot delete the previous directory on flash, which is no longer used", "path", directory, "cause", err)
 	}
 	return nil

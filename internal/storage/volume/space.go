@@ -145,6 +145,14 @@ func (s *Space) BeginTemporaryDeletion(size int64) (endDeletion func()) {
 // IsLow reports whether reclaiming space is more urgent than saving seeks.
 func (s *Space) IsLow() bool { return s.GetAvailable(NewData) < s.reserve.Load() }
 
+// GetLowThreshold returns the free bytes below which IsLow holds, or 0 before the first measurement.
+func (s *Space) GetLowThreshold() int64 {
+	if s.GetCapacity() == 0 {
+		return 0
+	}
+	return 2*s.reserve.Load() + s.indexReserve.Load()
+}
+
 // IsCritical reports whether so much of the reserve is used that rewrites will soon be refused.
 func (s *Space) IsCritical() bool { return s.GetAvailable(CatchUp) < 0 }
 

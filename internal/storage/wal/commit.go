@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/storage/device"
@@ -70,10 +71,11 @@ type committer struct {
 	lastPathCheck time.Time
 	completed     []waiter
 	lastDuration  time.Duration
+	smallCommits  *rate.Limiter
 }
 
 func (l *Log) runCommitter() {
-	c := committer{log: l}
+	c := committer{log: l, smallCommits: rate.NewLimiter(maxSmallCommitRate, maxSmallCommitBurst)}
 	defer c.closeFile()
 	for {
 		select {
@@ -81,7 +83,7 @@ func (l *Log) runCommitter() {
 			return
 		case <-l.commitSignal:
 		}
-		l.waitForCommitInterval(c.lastDuration)
+		c.paceCommit()
 		// Groups that are opened later either send another signal or wait for the lazy timer.
 		l.mutex.Lock()
 		groupCount := len(l.state.groups)

@@ -1,6 +1,10 @@
 package wal
 
-import "time"
+import (
+	"time"
+
+	"skerry/internal/storage/pagecache"
+)
 
 // A commit costs about 0.2 ms of CPU time however few entries it has. While the round trips between
 // servers take milliseconds, a server therefore starts the commits of all its disks together, once per
@@ -14,14 +18,26 @@ const (
 	minPacedCommitDuration = 100 * time.Microsecond
 )
 
-// waitForCommitInterval delays a commit that follows one of previousDuration.
-func (l *Log) waitForCommitInterval(previousDuration time.Duration) {
-	if l.options.GetRoundTrip == nil || previousDuration < minPacedCommitDuration {
+// Each group is padded to a block. A disk that commits as fast as tiny records arrive writes mostly padding, and must
+// compact that later. So it limits the rate of small commits, which delays a write by a millisecond at most.
+// Three times the design load needs 700 commits a second. See journal/bulk-load.md.
+const (
+	maxSmallCommitRate  = 1000
+	maxSmallCommitBurst = 256
+	maxSmallCommitSize  = 16 * pagecache.BlockSize
+)
+
+// paceCommit delays the next commit, so that further entries share it.
+func (c *committer) paceCommit() {
+	l := c.log
+	// On a rotating disk, entries accumulate while the commit waits for the scheduler.
+	if l.options.GetRoundTrip == nil || l.device.Scheduler.IsRotating() {
 		return
 	}
 	interval := min(l.options.GetRoundTrip().Round(commitIntervalStep), maxCommitInterval)
-	// On a rotating disk, entries accumulate while the commit waits for the scheduler.
-	if interval > 0 && !l.device.Scheduler.IsRotating() {
+	if interval > 0 && c.lastDuration >= minPacedCommitDuration {
 		time.Sleep(interval - time.Duration(time.Now().UnixNano())%interval)
+	} else if size := l.GetPendingSize(); size > 0 && size <= maxSmallCommitSize {
+		time.Sleep(c.smallCommits.Reserve().Delay())
 	}
 }

@@ -164,9 +164,10 @@ func (l *Log) writeSpare(size int64) (err error) {
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	_ = hookfs.Allocate(file, 0, size) // only makes the file contiguous
-	for offset := int64(0); offset < size; offset += device.MaintenanceWriteSize {
+	for offset, stepSize := int64(0), int64(0); offset < size; offset += stepSize {
+		stepSize = min(size-offset, l.selectSpareStepSize())
 		err := l.device.RunQueuedForFile(context.Background(), l.volume.ResolvePath(spareFile), scheduler.Maintenance, func() error {
-			if err := pagecache.WriteZeros(file, offset, int(min(size-offset, device.MaintenanceWriteSize))); err != nil {
+			if err := pagecache.WriteZeros(file, offset, int(stepSize)); err != nil {
 				return err
 			}
 			// Unsynced writes would collect in the drive's cache, and one commit would wait for all of them.
@@ -177,6 +178,16 @@ func (l *Log) writeSpare(size int64) (err error) {
 		}
 	}
 	return nil
+}
+
+// selectSpareStepSize returns the bytes of one sync. Each costs a hard disk two seeks, or 4% of its time at the
+// peak load. During a rebuild that time is scarce, and requests wait for longer transfers anyway.
+func (l *Log) selectSpareStepSize() int64 {
+	const healingStepFactor = 3
+	if l.device.Scheduler.GetLoad().HasHealingBacklog() {
+		return healingStepFactor * device.MaintenanceWriteSize
+	}
+	return device.MaintenanceWriteSize
 }
 
 // RemoveSpare deletes the spare file of an earlier run, which may be incomplete.

@@ -82,6 +82,29 @@ func TestSlowCommitsBetweenCompactionsOverwriteWholeBlocksOfDurableZeros(t *test
 	})
 }
 
+func TestHardDiskPrewritesInLargerStepsWhileItHeals(t *testing.T) {
+	for class, expectedSize := range map[disk.Priority]int64{disk.Client: 1 << 20, disk.Heal: 3 << 20} {
+		testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
+			var maxSize atomic.Int64
+			f.ObserveCalls(func(call hookfs.Call) {
+				if call.Operation == hookfs.Write && strings.HasSuffix(call.Path, wal.SpareFile) {
+					maxSize.Store(max(maxSize.Load(), int64(len(call.Data))))
+				}
+				if call.Operation == hookfs.Read {
+					time.Sleep(10 * time.Millisecond)
+				}
+			})
+			f.PutKeys(1, 1)
+			for range 100 {
+				_, err := f.ReadShard(t.Context(), testdisk.FormatKey(0), f.GetRecord(0), class)
+				require.NoError(t, err)
+			}
+			f.StartPrewriting()
+			require.Equal(t, expectedSize, maxSize.Load())
+		}, testdisk.UseHardDisk, func(options *disk.Options) { options.SegmentSize = 64 << 20 })
+	}
+}
+
 func TestFastCommitsAreNotPrewritten(t *testing.T) {
 	testdisk.RunInEachFormat(t, func(t *testing.T, f *testdisk.Fixture) {
 		f.ObserveCalls(func(call hookfs.Call) {

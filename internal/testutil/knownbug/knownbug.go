@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of the README's known issues as expected to fail.
+// Package knownbug marks the tests of docs/known-issues.md as expected to fail.
 package knownbug
 
 import "testing"
@@ -8,7 +8,7 @@ import "testing"
 func Expect(t testing.TB, description string, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Fatalf("known bug %q did not occur: assert the correct behaviour, and remove the README's known issue", description)
+		t.Fatalf("known bug %q did not occur: assert the correct behaviour, and remove its row in docs/known-issues.md", description)
 	}
 	t.Logf("expected failure: %s: %v", description, violation)
 }

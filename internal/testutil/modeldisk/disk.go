@@ -5,6 +5,7 @@
 package modeldisk
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -46,6 +47,18 @@ func (d *Disk) DropPageCache() {
 	defer d.mutex.Unlock()
 	for _, file := range d.inodes {
 		clear(file.cachedPages)
+	}
+}
+
+// ReclaimIdlePages evicts the pages that were not loaded or marked as used since its previous call, as proactive reclaim does.
+func (d *Disk) ReclaimIdlePages() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, file := range d.inodes {
+		maps.DeleteFunc(file.cachedPages, func(_ int64, isUsed bool) bool { return !isUsed })
+		for page := range file.cachedPages {
+			file.cachedPages[page] = false
+		}
 	}
 }
 

@@ -25,7 +25,7 @@ var journalBlock = drivemodel.Range{End: pagecache.BlockSize}
 type inode struct {
 	address     int64
 	isCacheable bool
-	cachedPages map[int64]bool // by page number
+	cachedPages map[int64]bool // by page number: whether it was used since Disk.ReclaimIdlePages
 	dirtyRanges []drivemodel.Range
 	size        int64
 	syncedSize  int64
@@ -69,7 +69,7 @@ func (f *file) IsCached(offset int64, size int) bool {
 	f.disk.mutex.Lock()
 	defer f.disk.mutex.Unlock()
 	for page := offset / pagecache.BlockSize; page*pagecache.BlockSize < offset+int64(size); page++ {
-		if !f.inode.cachedPages[page] {
+		if _, isCached := f.inode.cachedPages[page]; !isCached {
 			return false
 		}
 	}
@@ -84,6 +84,9 @@ func (f *file) Evict(offset, size int64) {
 		return page*pagecache.BlockSize >= offset && (size == 0 || (page+1)*pagecache.BlockSize <= offset+size)
 	})
 }
+
+// MarkUsed implements pagecache.Model.
+func (f *file) MarkUsed(offset int64, size int) { f.cachePages(offset, size) }
 
 func (f *file) cachePages(offset int64, size int) {
 	if f.isDirect || !f.inode.isCacheable {

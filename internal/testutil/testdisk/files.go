@@ -1,6 +1,7 @@
 package testdisk
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"slices"
@@ -47,4 +48,14 @@ func WriteTestFile(t testing.TB, fs vfs.FS, path string, data []byte) {
 	require.NoError(t, err)
 	_, err = file.Write(data)
 	require.NoError(t, errors.Join(err, file.Close()))
+}
+
+// FindFilesWith returns the paths of the unencrypted files below directory that contain content.
+func FindFilesWith(t testing.TB, fs vfs.FS, directory string, content []byte) []string {
+	paths, _ := ListFiles(t, fs, directory)
+	return slices.DeleteFunc(paths, func(path string) bool {
+		data, err := ReadFile(fs, path)
+		require.NoError(t, err)
+		return !bytes.Contains(data, content)
+	})
 }

@@ -22,6 +22,7 @@ import (
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/storage/disk"
+	"skerry/internal/storage/media"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -61,13 +62,22 @@ func Run(t *testing.T, test func(c *Cluster)) { RunWithOptions(t, server.Options
 
 // RunWithOptions is Run with the limits of options.
 func RunWithOptions(t *testing.T, options server.Options, test func(c *Cluster)) {
+	runOnMedia(t, media.Auto, options, test)
+}
+
+// RunOnHardDisks is Run with disks that schedule their I/O as hard disks do. It still takes no time.
+func RunOnHardDisks(t *testing.T, test func(c *Cluster)) {
+	runOnMedia(t, media.HDD, server.Options{}, test)
+}
+
+func runOnMedia(t *testing.T, medium media.Type, options server.Options, test func(c *Cluster)) {
 	virtualtime.Test(t, func(t *testing.T) {
 		layout, err := topology.New(DiskCount, 1, DiskCount-DataShards, [16]byte{})
 		require.NoError(t, err)
 		c := &Cluster{T: t, Network: memnet.New(1)}
 		c.Network.SetDefaultLink(memnet.Link{Delay: time.Millisecond})
 		for position := range DiskCount {
-			c.Nodes = append(c.Nodes, c.startNode(layout, position, options))
+			c.Nodes = append(c.Nodes, c.startNode(layout, position, medium, options))
 		}
 		for _, node := range c.Nodes {
 			require.Eventually(t, func() bool { return node.Replicas.Status(0).Voting }, time.Minute, 100*time.Millisecond)
@@ -77,7 +87,7 @@ func RunWithOptions(t *testing.T, options server.Options, test func(c *Cluster))
 	})
 }
 
-func (c *Cluster) startNode(layout *topology.Topology, position int, options server.Options) *Node {
+func (c *Cluster) startNode(layout *topology.Topology, position int, medium media.Type, options server.Options) *Node {
 	logger, self := slog.New(slog.DiscardHandler), layout.Sets[0].Disks[position].Server
 	var addresses []string
 	for index := range DiskCount {
@@ -93,7 +103,7 @@ func (c *Cluster) startNode(layout *topology.Topology, position int, options ser
 	require.NoError(c, err)
 	require.NoError(c, node.FS.MkdirAll("disk", 0o755))
 	require.NoError(c, disk.Format(node.FS, "disk", disk.Identity{ClusterID: "test", Position: position}, format.Newest))
-	node.Store, err = disk.Open(disk.Options{FS: node.FS, Directory: "disk", Logger: logger})
+	node.Store, err = disk.Open(disk.Options{FS: node.FS, Directory: "disk", Media: medium, Logger: logger})
 	require.NoError(c, err)
 	tracker := topology.NewTracker(layout)
 	locks := lock.NewManager(peers, tracker, logger)

@@ -52,6 +52,8 @@ type Options struct {
 	HasHardDisks bool
 	// IsSparse turns encryption off and applies package sparsefs, so that large objects of zeros take little memory. It rules out restarts.
 	IsSparse bool
+	// IsUnencrypted lets a test search the files for content.
+	IsUnencrypted bool
 	// Seed determines the network's jitter.
 	Seed   uint64
 	Logger *slog.Logger
@@ -83,12 +85,14 @@ func NewConfig(t testing.TB, options Options) *config.Config {
 	serverCount, diskCount := cmp.Or(options.ServerCount, 8), cmp.Or(options.DisksPerServer, 1)
 	file := config.File{
 		InitialFormatVersion: int(options.FormatVersion),
-		RequireEncryption:    options.FormatVersion != format.Version1 && !options.IsSparse,
+		RequireEncryption:    options.FormatVersion != format.Version1 && !options.IsSparse && !options.IsUnencrypted,
 		Servers:              []config.ServerGroup{describeGroup(0, serverCount, diskCount)},
 		S3:                   config.S3{AllowHTTP: true, DrainDelay: new(time.Duration)},
 		Heal: config.Heal{
 			SweepCycle: options.Heal.SweepCycle, GarbageGrace: options.Heal.GarbageGrace,
 			UploadExpiry: options.Heal.UploadExpiry, TombstoneAge: options.Heal.TombstoneAge,
+			ErasureLimit: options.Heal.ErasureLimit,
+			PackAge:      options.Heal.Packs.MinAge,
 		},
 		// A fixed placement key puts each key in the same set in every run.
 		Layout:  config.Layout{Parity: options.ParityCount, PlacementKey: strings.Repeat("0", 32)},
@@ -151,7 +155,7 @@ func (c *Cluster) Restart(index int) {
 	options := server.NodeOptions{
 		Config: c.Config, Self: index, Logger: c.options.Logger.With("server", index),
 		Listener: listener, Dial: c.Network.Dialer(c.Address(index)),
-		Store: disk.Options{FS: c.FS(index), SegmentSize: SegmentSize},
+		Store: disk.Options{FS: c.FS(index), SegmentSize: SegmentSize}, PackPolicy: c.options.Heal.Packs,
 	}
 	if c.options.IsSparse {
 		options.Store.FS = sparsefs.Wrap(options.Store.FS)

@@ -49,7 +49,7 @@ func TestSeededDiskOpensWithAllRows(t *testing.T) {
 	d := NewDisk(testSet, 9, store.Volume.Salt())
 	require.NoError(t, store.Close())
 
-	require.NoError(t, d.WriteIndex(directory, format.Newest, NewIndexOptions()))
+	require.NoError(t, d.WriteIndex(directory, format.Newest, NewIndexOptions(true)))
 	segment := d.ListFiles()[0]
 	content := make([]byte, segment.Size)
 	const readSize = 100_003 // Most reads begin within an entry.

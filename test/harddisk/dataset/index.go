@@ -95,9 +95,9 @@ func (d *Disk) listRowKinds() []rowKind {
 	}
 }
 
-// NewIndexOptions returns the options of a hard disk's index.
-func NewIndexOptions() *pebble.Options {
-	options := index.NewTableOptions(func() bool { return true })
+// NewIndexOptions returns the options of an index on a hard disk, or else on flash.
+func NewIndexOptions(isRotating bool) *pebble.Options {
+	options := index.NewTableOptions(func() bool { return isRotating })
 	options.EnsureDefaults()
 	return options
 }
@@ -109,7 +109,10 @@ func (d *Disk) WriteIndex(directory string, version format.Version, options *peb
 		start := computeSegmentStart(segment)
 		spans = append(spans, log.Span{Start: start, End: start + uint64(end.Log)})
 	}
-	loader := tablestore.NewBulkLoader(directory, options, spans, codec.MeasureRecord, shardstore.DescribeExtent)
+	loader, err := tablestore.NewBulkLoader(directory, options, spans, codec.MeasureRecord, shardstore.DescribeExtent)
+	if err != nil {
+		return err
+	}
 	loader.PacksRows = version >= format.Version5
 	var tasks []func(*tablestore.RowWriter)
 	for _, kind := range d.listRowKinds() {

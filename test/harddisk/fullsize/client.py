@@ -6,11 +6,12 @@ import http.client
 import itertools
 import json
 import os
+import re
 import threading
 import time
 from collections.abc import Callable, Iterator
 
-from processes import BenchmarkError, Process, poll_condition
+from processes import BenchmarkError, Process, poll_condition, run_command
 from s3 import send_http_request, send_signed_request
 
 from fullsize.setup import BUCKET, REPLACED_SERVER, Event, EventLog, Setup
@@ -66,7 +67,8 @@ class Client:
             "voting_count": sum(disk.get("voting", False) for disk in disks),
             "corrupt_count": sum(disk.get("corrupt_count", 0) + disk.get("heal", {}).get("sweep", {}).get("damaged_shards", 0) for disk in disks),
             "positions": [disk.get("position") for disk in disks],
-            "index": {name: disks[0].get(name, 0) for name in ("index_bytes", "index_memory_bytes", "index_evicted_bytes", "record_count")},
+            "index": {name: disks[0].get(name, 0) for name in ("index_bytes", "index_memory_bytes", "record_count")},
+            "evicted_bytes": [disk.get("index_evicted_bytes", 0) for disk in disks],
             "replaced": {"voting": disks[REPLACED_SERVER].get("voting", False), **disks[REPLACED_SERVER].get("heal", {})},
         }
         self.events.add_event("status", **summary)
@@ -74,6 +76,11 @@ class Client:
 
     def wait_for_status(self, is_reached: Callable[[Event], bool], timeout_seconds: float) -> bool:
         return poll_condition(lambda: bool((status := self.fetch_status()) and is_reached(status)), timeout_seconds, interval_seconds=1)
+
+    def set_duty_cycle(self, duty_cycle: str) -> None:
+        """The value "default" restores the configured limits."""
+        limits = ("--min", duty_cycle, "--max", duty_cycle) if duty_cycle != "default" else ()
+        run_command(self.setup.binary, "heal", "throttle", "--config", self.setup.config_path, *limits)
 
     def load_manifests(self) -> None:
         if not self.wait_for_status(lambda status: status["state"] == "healthy", 120):
@@ -108,8 +115,9 @@ class Client:
 
     def scrape_server(self, index: int) -> None:
         start_time = time.time()
-        is_answered = self.fetch_page(index, "/-/metrics") is not None
-        self.events.add_event("scrape", server=index, seconds=time.time() - start_time, is_answered=is_answered)
+        page = self.fetch_page(index, "/-/metrics")
+        body_cache = {name: float(value) for name, value in re.findall(r"(?m)^skerry_body_cache_(\w+)\S* (\S+)$", page or "")}
+        self.events.add_event("scrape", server=index, seconds=time.time() - start_time, is_answered=page is not None, body_cache=body_cache)
 
     @contextlib.contextmanager
     def run_monitoring(self, first_scrape_time: float) -> Iterator[None]:

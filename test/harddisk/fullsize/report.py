@@ -172,8 +172,29 @@ class Results:
                 count_cores("steal"),
                 compute_spread(compute_rate(window, "sent_bytes") / 1e6 for window in windows),
                 compute_spread(window["after"]["servers"][str(index)]["resident_bytes"] / 1e9 for index, window in servers),
+                compute_spread(size / 1e9 for size in statuses[-1]["evicted_bytes"]) if (statuses := self.select_events("status", name)) else "",
                 compute_spread(scrapes) if scrapes else "",
                 f"{late_count / max(1, count):.1%}",
+            )
+
+    def list_flash_use(self) -> Iterator[Row]:
+        """The rates of the body caches are those between the first and the last scrape of a window."""
+        for name in self.windows:
+            rates: dict[str, float] = collections.defaultdict(float)
+            servers = [(str(index), window) for index, window in self.list_servers(name) if index not in (PAUSED_SERVER, REPLACED_SERVER)]
+            scrapes = [event for event in self.select_events("scrape", name) if event.get("body_cache")]
+            if not scrapes or "flash" not in servers[0][1]["after"]["servers"][servers[0][0]]:
+                continue
+            for index in {event["server"] for event in scrapes}:
+                samples = [event for event in scrapes if event["server"] == index]
+                for counter, value in samples[-1]["body_cache"].items() if len(samples) > 1 else ():
+                    rates[counter] += (value - samples[0]["body_cache"][counter]) / (samples[-1]["time"] - samples[0]["time"])
+            yield (
+                name,
+                *(rates[counter] for counter in ("hits_total", "misses_total", "read_errors_total")),
+                rates["written_bytes_total"] / 1e6,
+                statistics.median(compute_rate(window, "servers", index, "flash", "device_bytes") for index, window in servers) / 1e6,
+                max(window["after"]["servers"][index]["flash"]["descriptors"] for index, window in servers),
             )
 
     def attribute_requests(self, name: str, requests: list[Request], uses_holder: bool) -> list[Shares]:
@@ -224,8 +245,14 @@ def print_report(directory: Path, seeder: Path) -> None:
     print_table(("Healing", "Last phase", "Votes after, s", "Objects/s", "Progress", "Its own estimate, h"), results.list_healing())
     print_table(("Mean disk, % of the time", *CLASSES, IDLE), results.list_disk_times())
     print_table(("Owners of the scheduled disk time", "Shares"), results.list_owners())
-    machine_header = "Median; 90%; last machine", "Busy cores", "Server's cores", "Stolen cores", "Sent, MB/s", "Resident, GB", "Scrape, s", "Late timers"
+    machine_header = (
+        "Median; 90%; last machine",
+        *("Busy cores", "Server's cores", "Stolen cores", "Sent, MB/s", "Resident, GB", "Index read again, GB", "Scrape, s", "Late timers"),
+    )
     print_table(machine_header, results.list_machine_times())
+    if flash_rows := list(results.list_flash_use()):
+        flash_header = "Flash", "The set's cache hits/s", "Misses/s", "Read errors/s", "Written, MB/s", "Median device's writes, MB/s", "Most descriptors"
+        print_table(flash_header, flash_rows)
     print_table(("Slowest 1%: mean ms, and the disk's work meanwhile", "Latency", *CLASSES, IDLE), results.list_slowest_requests())
     for text in dict.fromkeys(event["text"] for event in events["error"]):
         print(f"Error: {text}")

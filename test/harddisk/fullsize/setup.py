@@ -24,6 +24,7 @@ class Server:
     host: str
     port: int
     disk: str
+    flash: str
 
     def get_address(self) -> str:
         return f"{self.host}:{self.port}"

@@ -15,6 +15,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/cli/bench/seeded"
 	"skerry/internal/config"
@@ -48,7 +49,7 @@ func (c *describeCommand) Run() error {
 	}
 	var servers []map[string]any
 	for _, server := range cluster.Servers {
-		servers = append(servers, map[string]any{"host": server.Host, "port": server.S3Port, "disk": server.Disks[0]})
+		servers = append(servers, map[string]any{"host": server.Host, "port": server.S3Port, "disk": server.Disks[0], "flash": server.FlashDirectory})
 	}
 	return json.NewEncoder(os.Stdout).Encode(map[string]any{"access_key": cluster.AccessKey, "secret_key": cluster.SecretKey, "servers": servers})
 }
@@ -65,7 +66,15 @@ func (d *seededDisk) Validate() error { return d.getSet().Validate() }
 
 // useStore opens the disk in directory for the duration of use.
 func useStore(directory string, use func(*disk.Store) error) error {
-	store, err := disk.Open(disk.Options{Directory: directory, Media: media.HDD, MeasureRecord: codec.MeasureRecord, IndexMemoryBytes: 1})
+	options := disk.Options{Directory: directory, Media: media.HDD, MeasureRecord: codec.MeasureRecord, IndexMemoryBytes: 1}
+	boundDirectory, err := volume.ReadFlashDirectory(vfs.Default, directory)
+	if err != nil {
+		return err
+	}
+	if boundDirectory != "" {
+		options.FlashDirectory = filepath.Dir(boundDirectory)
+	}
+	store, err := disk.Open(options)
 	if err != nil {
 		return err
 	}
@@ -113,15 +122,19 @@ func (c *writeCommand) Run() error {
 	return errors.Join(image.Save(c.Image), output.Flush())
 }
 
-// selectIndexOptions returns the table options of a hard disk. They have no compression if the server under test
+// selectIndexOptions returns the table options of the index's medium. They have no compression if the server under test
 // has left options without it, as release 8726206 does.
 func selectIndexOptions(directory string) (*pebble.Options, error) {
-	paths, _ := filepath.Glob(filepath.Join(directory, volume.IndexDirectory, "OPTIONS-*")) // The pattern is valid.
+	indexDirectory, err := tablestore.FindIndexDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	paths, _ := filepath.Glob(filepath.Join(indexDirectory, "OPTIONS-*")) // The pattern is valid.
 	if len(paths) == 0 {
 		return nil, fmt.Errorf("the index of directory=%q has no options; start its server once", directory)
 	}
 	text, err := os.ReadFile(paths[len(paths)-1])
-	options := dataset.NewIndexOptions()
+	options := dataset.NewIndexOptions(indexDirectory == filepath.Join(directory, volume.IndexDirectory))
 	if bytes.Count(text, []byte("compression=NoCompression")) == len(options.Levels) {
 		for level := range options.Levels {
 			options.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }

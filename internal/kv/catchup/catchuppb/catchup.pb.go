@@ -227,9 +227,11 @@ type PollReply struct {
 	// An estimate of the changes after next, or 0 if that is unknown or the changes are filtered.
 	RemainingChangeCount uint64 `protobuf:"varint,8,opt,name=remaining_change_count,json=remainingChangeCount,proto3" json:"remaining_change_count,omitempty"`
 	// The bytes of the log between the cursor and next that the sender did not have to read. It is 0 if the run of the cursor is unknown.
-	SkippedBytes  uint64 `protobuf:"varint,9,opt,name=skipped_bytes,json=skippedBytes,proto3" json:"skipped_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SkippedBytes uint64 `protobuf:"varint,9,opt,name=skipped_bytes,json=skippedBytes,proto3" json:"skipped_bytes,omitempty"`
+	// The versioning states of the peer's scopes, for a sender that has not joined.
+	VersioningStates []byte `protobuf:"bytes,15,opt,name=versioning_states,json=versioningStates,proto3" json:"versioning_states,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PollReply) Reset() {
@@ -323,6 +325,13 @@ func (x *PollReply) GetSkippedBytes() uint64 {
 		return x.SkippedBytes
 	}
 	return 0
+}
+
+func (x *PollReply) GetVersioningStates() []byte {
+	if x != nil {
+		return x.VersioningStates
+	}
+	return nil
 }
 
 // DiskReport lets peers pace their healing and estimate its size.
@@ -547,7 +556,7 @@ const file_kv_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"\n" +
 	"NO_CHANGES\x10\x00\x12\x12\n" +
 	"\x0eMISSED_CHANGES\x10\x01\x12\x0f\n" +
-	"\vALL_CHANGES\x10\x02\"\xe0\x02\n" +
+	"\vALL_CHANGES\x10\x02\"\x8d\x03\n" +
 	"\tPollReply\x12#\n" +
 	"\rtoken_ceiling\x18\x01 \x01(\x04R\ftokenCeiling\x12#\n" +
 	"\rhead_position\x18\x02 \x01(\x04R\fheadPosition\x12*\n" +
@@ -557,7 +566,8 @@ const file_kv_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"\achanges\x18\x06 \x01(\fR\achanges\x122\n" +
 	"\x06report\x18\a \x01(\v2\x1a.skerry.catchup.DiskReportR\x06report\x124\n" +
 	"\x16remaining_change_count\x18\b \x01(\x04R\x14remainingChangeCount\x12#\n" +
-	"\rskipped_bytes\x18\t \x01(\x04R\fskippedBytes\"\xbf\x01\n" +
+	"\rskipped_bytes\x18\t \x01(\x04R\fskippedBytes\x12+\n" +
+	"\x11versioning_states\x18\x0f \x01(\fR\x10versioningStates\"\xbf\x01\n" +
 	"\n" +
 	"DiskReport\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12!\n" +

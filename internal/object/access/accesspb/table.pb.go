@@ -77,9 +77,13 @@ func (x *EncryptedTable) GetCiphertext() []byte {
 }
 
 type Table struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	RevokedIds    []string               `protobuf:"bytes,2,rep,name=revoked_ids,json=revokedIds,proto3" json:"revoked_ids,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Of keys, roles and targets.
+	RevokedIds []string `protobuf:"bytes,2,rep,name=revoked_ids,json=revokedIds,proto3" json:"revoked_ids,omitempty"`
+	// From format version 5.
+	Roles         []*Role   `protobuf:"bytes,3,rep,name=roles,proto3" json:"roles,omitempty"`
+	Targets       []*Target `protobuf:"bytes,4,rep,name=targets,proto3" json:"targets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,6 +128,20 @@ func (x *Table) GetKeys() []*Key {
 func (x *Table) GetRevokedIds() []string {
 	if x != nil {
 		return x.RevokedIds
+	}
+	return nil
+}
+
+func (x *Table) GetRoles() []*Role {
+	if x != nil {
+		return x.Roles
+	}
+	return nil
+}
+
+func (x *Table) GetTargets() []*Target {
+	if x != nil {
+		return x.Targets
 	}
 	return nil
 }
@@ -232,6 +250,288 @@ func (x *Key) GetPolicy() []byte {
 	return nil
 }
 
+// A field that restricts a role needs a new format version too.
+type Role struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name     string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	TokenKey []byte                 `protobuf:"bytes,3,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
+	// IAM policy documents.
+	Policy             []byte `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
+	Trust              []byte `protobuf:"bytes,5,opt,name=trust,proto3" json:"trust,omitempty"`
+	MaxDurationSeconds int64  `protobuf:"varint,6,opt,name=max_duration_seconds,json=maxDurationSeconds,proto3" json:"max_duration_seconds,omitempty"`
+	Description        []byte `protobuf:"bytes,7,opt,name=description,proto3" json:"description,omitempty"`
+	CreatedUnixSeconds int64  `protobuf:"varint,8,opt,name=created_unix_seconds,json=createdUnixSeconds,proto3" json:"created_unix_seconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Role) Reset() {
+	*x = Role{}
+	mi := &file_object_access_accesspb_table_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Role) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Role) ProtoMessage() {}
+
+func (x *Role) ProtoReflect() protoreflect.Message {
+	mi := &file_object_access_accesspb_table_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Role.ProtoReflect.Descriptor instead.
+func (*Role) Descriptor() ([]byte, []int) {
+	return file_object_access_accesspb_table_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Role) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Role) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Role) GetTokenKey() []byte {
+	if x != nil {
+		return x.TokenKey
+	}
+	return nil
+}
+
+func (x *Role) GetPolicy() []byte {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *Role) GetTrust() []byte {
+	if x != nil {
+		return x.Trust
+	}
+	return nil
+}
+
+func (x *Role) GetMaxDurationSeconds() int64 {
+	if x != nil {
+		return x.MaxDurationSeconds
+	}
+	return 0
+}
+
+func (x *Role) GetDescription() []byte {
+	if x != nil {
+		return x.Description
+	}
+	return nil
+}
+
+func (x *Role) GetCreatedUnixSeconds() int64 {
+	if x != nil {
+		return x.CreatedUnixSeconds
+	}
+	return 0
+}
+
+// Target is a webhook that receives events.
+type Target struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Id                 string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name               string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	CreatedUnixSeconds int64                  `protobuf:"varint,3,opt,name=created_unix_seconds,json=createdUnixSeconds,proto3" json:"created_unix_seconds,omitempty"`
+	Url                []byte                 `protobuf:"bytes,4,opt,name=url,proto3" json:"url,omitempty"`
+	Token              []byte                 `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
+	CaCertificate      []byte                 `protobuf:"bytes,6,opt,name=ca_certificate,json=caCertificate,proto3" json:"ca_certificate,omitempty"`
+	BatchSize          uint32                 `protobuf:"varint,7,opt,name=batch_size,json=batchSize,proto3" json:"batch_size,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Target) Reset() {
+	*x = Target{}
+	mi := &file_object_access_accesspb_table_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Target) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Target) ProtoMessage() {}
+
+func (x *Target) ProtoReflect() protoreflect.Message {
+	mi := &file_object_access_accesspb_table_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Target.ProtoReflect.Descriptor instead.
+func (*Target) Descriptor() ([]byte, []int) {
+	return file_object_access_accesspb_table_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Target) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Target) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Target) GetCreatedUnixSeconds() int64 {
+	if x != nil {
+		return x.CreatedUnixSeconds
+	}
+	return 0
+}
+
+func (x *Target) GetUrl() []byte {
+	if x != nil {
+		return x.Url
+	}
+	return nil
+}
+
+func (x *Target) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *Target) GetCaCertificate() []byte {
+	if x != nil {
+		return x.CaCertificate
+	}
+	return nil
+}
+
+func (x *Target) GetBatchSize() uint32 {
+	if x != nil {
+		return x.BatchSize
+	}
+	return 0
+}
+
+// Session is the encrypted part of a session token. A field that restricts it needs a new version of the token.
+type Session struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Subject string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	// Exactly one of these two is set.
+	Issuer             string `protobuf:"bytes,3,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	ParentAuthorId     string `protobuf:"bytes,4,opt,name=parent_author_id,json=parentAuthorId,proto3" json:"parent_author_id,omitempty"`
+	ExpiresUnixSeconds int64  `protobuf:"varint,5,opt,name=expires_unix_seconds,json=expiresUnixSeconds,proto3" json:"expires_unix_seconds,omitempty"`
+	// The session policy, or empty.
+	Policy        []byte `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Session) Reset() {
+	*x = Session{}
+	mi := &file_object_access_accesspb_table_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Session) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Session) ProtoMessage() {}
+
+func (x *Session) ProtoReflect() protoreflect.Message {
+	mi := &file_object_access_accesspb_table_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Session.ProtoReflect.Descriptor instead.
+func (*Session) Descriptor() ([]byte, []int) {
+	return file_object_access_accesspb_table_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Session) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Session) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Session) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *Session) GetParentAuthorId() string {
+	if x != nil {
+		return x.ParentAuthorId
+	}
+	return ""
+}
+
+func (x *Session) GetExpiresUnixSeconds() int64 {
+	if x != nil {
+		return x.ExpiresUnixSeconds
+	}
+	return 0
+}
+
+func (x *Session) GetPolicy() []byte {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
 var File_object_access_accesspb_table_proto protoreflect.FileDescriptor
 
 const file_object_access_accesspb_table_proto_rawDesc = "" +
@@ -241,11 +541,13 @@ const file_object_access_accesspb_table_proto_rawDesc = "" +
 	"\x11wrapped_data_keys\x18\x01 \x03(\fR\x0fwrappedDataKeys\x12\x1e\n" +
 	"\n" +
 	"ciphertext\x18\x02 \x01(\fR\n" +
-	"ciphertext\"P\n" +
+	"ciphertext\"\xac\x01\n" +
 	"\x05Table\x12&\n" +
 	"\x04keys\x18\x01 \x03(\v2\x12.skerry.access.KeyR\x04keys\x12\x1f\n" +
 	"\vrevoked_ids\x18\x02 \x03(\tR\n" +
-	"revokedIds\"\xf9\x01\n" +
+	"revokedIds\x12)\n" +
+	"\x05roles\x18\x03 \x03(\v2\x13.skerry.access.RoleR\x05roles\x12/\n" +
+	"\atargets\x18\x04 \x03(\v2\x15.skerry.access.TargetR\atargets\"\xf9\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x12\n" +
@@ -254,7 +556,32 @@ const file_object_access_accesspb_table_proto_rawDesc = "" +
 	"\vdescription\x18\x05 \x01(\fR\vdescription\x120\n" +
 	"\x14created_unix_seconds\x18\x06 \x01(\x03R\x12createdUnixSeconds\x120\n" +
 	"\x14expires_unix_seconds\x18\a \x01(\x03R\x12expiresUnixSeconds\x12\x16\n" +
-	"\x06policy\x18\b \x01(\fR\x06policyB(Z&skerry/internal/object/access/accesspbb\x06proto3"
+	"\x06policy\x18\b \x01(\fR\x06policy\"\xfb\x01\n" +
+	"\x04Role\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
+	"\ttoken_key\x18\x03 \x01(\fR\btokenKey\x12\x16\n" +
+	"\x06policy\x18\x04 \x01(\fR\x06policy\x12\x14\n" +
+	"\x05trust\x18\x05 \x01(\fR\x05trust\x120\n" +
+	"\x14max_duration_seconds\x18\x06 \x01(\x03R\x12maxDurationSeconds\x12 \n" +
+	"\vdescription\x18\a \x01(\fR\vdescription\x120\n" +
+	"\x14created_unix_seconds\x18\b \x01(\x03R\x12createdUnixSeconds\"\xcc\x01\n" +
+	"\x06Target\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
+	"\x14created_unix_seconds\x18\x03 \x01(\x03R\x12createdUnixSeconds\x12\x10\n" +
+	"\x03url\x18\x04 \x01(\fR\x03url\x12\x14\n" +
+	"\x05token\x18\x05 \x01(\fR\x05token\x12%\n" +
+	"\x0eca_certificate\x18\x06 \x01(\fR\rcaCertificate\x12\x1d\n" +
+	"\n" +
+	"batch_size\x18\a \x01(\rR\tbatchSize\"\xc3\x01\n" +
+	"\aSession\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
+	"\x06issuer\x18\x03 \x01(\tR\x06issuer\x12(\n" +
+	"\x10parent_author_id\x18\x04 \x01(\tR\x0eparentAuthorId\x120\n" +
+	"\x14expires_unix_seconds\x18\x05 \x01(\x03R\x12expiresUnixSeconds\x12\x16\n" +
+	"\x06policy\x18\x06 \x01(\fR\x06policyB(Z&skerry/internal/object/access/accesspbb\x06proto3"
 
 var (
 	file_object_access_accesspb_table_proto_rawDescOnce sync.Once
@@ -268,19 +595,24 @@ func file_object_access_accesspb_table_proto_rawDescGZIP() []byte {
 	return file_object_access_accesspb_table_proto_rawDescData
 }
 
-var file_object_access_accesspb_table_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_object_access_accesspb_table_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_object_access_accesspb_table_proto_goTypes = []any{
 	(*EncryptedTable)(nil), // 0: skerry.access.EncryptedTable
 	(*Table)(nil),          // 1: skerry.access.Table
 	(*Key)(nil),            // 2: skerry.access.Key
+	(*Role)(nil),           // 3: skerry.access.Role
+	(*Target)(nil),         // 4: skerry.access.Target
+	(*Session)(nil),        // 5: skerry.access.Session
 }
 var file_object_access_accesspb_table_proto_depIdxs = []int32{
 	2, // 0: skerry.access.Table.keys:type_name -> skerry.access.Key
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: skerry.access.Table.roles:type_name -> skerry.access.Role
+	4, // 2: skerry.access.Table.targets:type_name -> skerry.access.Target
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_object_access_accesspb_table_proto_init() }
@@ -294,7 +626,7 @@ func file_object_access_accesspb_table_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_access_accesspb_table_proto_rawDesc), len(file_object_access_accesspb_table_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

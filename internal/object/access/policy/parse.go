@@ -19,19 +19,16 @@ const (
 	maxDocumentBytes = 6144
 )
 
-var (
-	bucketPattern = regexp.MustCompile(`^[a-z0-9.*?-]+$`)
+var bucketPattern = regexp.MustCompile(`^[a-z0-9.*?-]+$`)
 
-	conditionParameters = map[string]func(Request) string{
-		"s3:prefix":    func(r Request) string { return r.Prefix },
-		"s3:delimiter": func(r Request) string { return r.Delimiter },
-	}
-	// conditionOperators translate a value to a regular expression.
-	conditionOperators = map[string]func(string) string{
-		"StringEquals": regexp.QuoteMeta,
-		"StringLike":   translateWildcards,
-	}
-)
+// grammar is what distinguishes identity, bucket and trust policies.
+type grammar struct {
+	maxBytes         int
+	hasPrincipals    bool
+	compileStatement func(*statementSyntax, *statement) error
+}
+
+var identityGrammar = grammar{maxBytes: maxDocumentBytes, compileStatement: compileIdentityStatement}
 
 type documentSyntax struct {
 	Version   string
@@ -42,9 +39,10 @@ type documentSyntax struct {
 type statementSyntax struct {
 	Sid       string
 	Effect    string
+	Principal *principalSyntax
 	Action    oneOrMore[string]
 	Resource  oneOrMore[string]
-	Condition map[string]map[string]oneOrMore[string]
+	Condition conditionSyntax
 }
 
 // oneOrMore is a JSON list whose brackets may be omitted around a single element.
@@ -60,49 +58,56 @@ func (list *oneOrMore[Element]) UnmarshalJSONFrom(decoder *jsontext.Decoder) err
 	}
 }
 
-// Parse validates a document. It refuses every element that it does not implement, because ignoring
-// one could grant more than the author intended.
+// Parse validates the identity policy of a key, a role or a session. It refuses every element that it
+// does not implement, because ignoring one could grant more than the author intended.
 func Parse(document []byte) (*Policy, error) {
-	p, err := compileDocument(document)
+	p, err := identityGrammar.compileDocument(document)
 	if err != nil {
 		return nil, err
 	}
-	for index, s := range p.statements {
-		if err := s.checkDenyProtectsObjects(); err != nil {
+	return p.checkStatements((*statement).checkDenyProtectsObjects)
+}
+
+// checkStatements returns p if check accepts each of its statements.
+func (p *Policy) checkStatements(check func(*statement) error) (*Policy, error) {
+	for index := range p.statements {
+		if err := check(&p.statements[index]); err != nil {
 			return nil, fmt.Errorf("policy element /Statement/%d: %w", index, err)
 		}
 	}
 	return p, nil
 }
 
-// compileDocument is the part of Parse that also applies to stored documents.
+// compileDocument is the part of parsing that also applies to stored documents.
 // It must accept every document that an earlier release accepted.
-func compileDocument(document []byte) (*Policy, error) {
+func (g grammar) compileDocument(document []byte) (*Policy, error) {
 	compact := jsontext.Value(bytes.TrimPrefix(document, []byte("\ufeff"))).Clone()
 	// Unlike encoding/json, this decoder refuses duplicate names, of which one would be ignored.
 	if err := compact.Format(); err != nil {
 		return nil, fmt.Errorf("policy is not valid JSON: %w", err)
 	}
-	if len(compact) > maxDocumentBytes {
-		return nil, fmt.Errorf("policy has %d bytes without white space, maximum %d", len(compact), maxDocumentBytes)
+	if len(compact) > g.maxBytes {
+		return nil, fmt.Errorf("policy has %d bytes without white space, maximum %d", len(compact), g.maxBytes)
 	}
 	var syntax documentSyntax
 	if err := json.Unmarshal(compact, &syntax, json.RejectUnknownMembers(true)); err != nil {
 		return nil, describeDecodingError(err)
 	}
-	if syntax.Version != languageVersion {
+	// The earlier version differs only in having no variables, and many examples of bucket policies use it.
+	if isEarlier := syntax.Version == "" || syntax.Version == "2008-10-17"; syntax.Version != languageVersion && (!isEarlier || !g.hasPrincipals) {
 		return nil, fmt.Errorf("policy has Version %q, expected %q", syntax.Version, languageVersion)
 	}
 	if len(syntax.Statement) == 0 {
 		return nil, errors.New("policy has no Statement")
 	}
-	p := &Policy{document: compact}
+	p := &Policy{document: compact, statements: make([]statement, len(syntax.Statement))}
 	for index, s := range syntax.Statement {
-		compiled, err := s.compile()
-		if err != nil {
+		if s.Principal != nil && !g.hasPrincipals {
+			return nil, fmt.Errorf("policy element /Statement/%d/Principal is not supported in the policy of a key, a role or a session", index)
+		}
+		if err := g.compileElements(&s, &p.statements[index]); err != nil {
 			return nil, fmt.Errorf("policy element /Statement/%d: %w", index, err)
 		}
-		p.statements = append(p.statements, compiled)
 	}
 	return p, nil
 }
@@ -119,39 +124,67 @@ func describeDecodingError(err error) error {
 	}
 }
 
-func (s statementSyntax) compile() (compiled statement, err error) {
+func (g grammar) compileElements(s *statementSyntax, compiled *statement) (err error) {
 	if s.Effect != "Allow" && s.Effect != "Deny" {
-		return compiled, fmt.Errorf("has Effect %q, expected Allow or Deny", s.Effect)
-	}
-	if len(s.Action) == 0 || len(s.Resource) == 0 {
-		return compiled, errors.New("needs an Action and a Resource")
+		return fmt.Errorf("has Effect %q, expected Allow or Deny", s.Effect)
 	}
 	compiled.isDeny = s.Effect == "Deny"
-	if compiled.resourcePatterns, err = s.listResourcePatterns(); err != nil {
-		return compiled, err
-	}
-	if compiled.resources, err = compileAlternatives(compiled.resourcePatterns, translateWildcards); err != nil {
-		return compiled, err
-	}
-	for _, pattern := range s.Action {
-		actions, err := s.expandAction(pattern)
-		if err != nil {
-			return compiled, err
+	if g.hasPrincipals {
+		if compiled.principals, err = s.Principal.compile(); err != nil {
+			return err
 		}
-		compiled.actions = append(compiled.actions, actions...)
 	}
-	if s.Condition == nil {
-		return compiled, nil
-	}
-	// A denied prefix would still appear in a listing of a shorter one.
-	if compiled.isDeny || !isSubset(compiled.actions, listingActions) {
-		return compiled, fmt.Errorf("a Condition is supported only in a statement that allows nothing but %v", listingActions)
-	}
-	compiled.conditions, err = s.compileConditions()
-	return compiled, err
+	return g.compileStatement(s, compiled)
 }
 
-func (s statementSyntax) listResourcePatterns() ([]string, error) {
+// compileStorageStatement completes a statement of an identity or bucket policy.
+func compileStorageStatement(s *statementSyntax, compiled *statement) (err error) {
+	if len(s.Action) == 0 || len(s.Resource) == 0 {
+		return errors.New("needs an Action and a Resource")
+	}
+	if compiled.resourcePatterns, err = s.listResourcePatterns(); err != nil {
+		return err
+	}
+	for _, pattern := range s.Action {
+		actions, err := expandAction(pattern, allActions)
+		if err == nil {
+			err = s.checkResourceType(pattern, actions)
+		}
+		if err != nil {
+			return err
+		}
+		compiled.addActions(actions)
+	}
+	if compiled.conditions, err = s.Condition.compile(func(name string) *conditionKey { return storageKeys[name] }); err != nil {
+		return err
+	}
+	return compiled.checkListingConditions()
+}
+
+func (s *statement) addActions(actions []Action) {
+	for _, action := range actions {
+		if !slices.Contains(s.actions, action) {
+			s.actions = append(s.actions, action)
+		}
+	}
+}
+
+// checkListingConditions refuses to exclude particular prefixes, whose keys would still appear in a listing of a shorter one.
+func (s *statement) checkListingConditions() error {
+	for _, c := range s.conditions {
+		switch {
+		case !c.key.isListingParameter:
+		case !isSubset(s.actions, listingActions):
+			return fmt.Errorf("on s3:prefix or s3:delimiter, a Condition is supported only in a statement with no other actions than %v", listingActions)
+		case c.key == prefixKey && c.comparison != compareAbsence && c.isNegated != s.isDeny:
+			return errors.New("on s3:prefix, a Condition is supported only if it names the permitted prefixes, because a listing of a shorter prefix " +
+				"shows the keys of an excluded one; use StringEquals or StringLike in an Allow, and StringNotEquals or StringNotLike in a Deny")
+		}
+	}
+	return nil
+}
+
+func (s *statementSyntax) listResourcePatterns() ([]string, error) {
 	var patterns []string
 	for _, resource := range s.Resource {
 		pattern, isARN := strings.CutPrefix(resource, resourcePrefix)
@@ -160,85 +193,47 @@ func (s statementSyntax) listResourcePatterns() ([]string, error) {
 		if !isValid && resource != "*" {
 			return nil, fmt.Errorf("has Resource %q, expected *, %[2]sBUCKET or %[2]sBUCKET/PREFIX*", resource, resourcePrefix)
 		}
+		if err := refuseVariables(pattern); err != nil {
+			return nil, err
+		}
 		patterns = append(patterns, pattern)
 	}
 	return patterns, nil
 }
 
-// expandAction also refuses an action that can match none of the resources. IAM ignores it, which
-// leaves objects unprotected after a Deny of s3:DeleteObject on a bucket without "/*".
-func (s statementSyntax) expandAction(pattern string) ([]Action, error) {
-	expression, err := compileAlternatives([]string{strings.ToLower(pattern)}, translateWildcards)
-	if err != nil {
-		return nil, err
-	}
-	var actions []Action
-	for _, action := range allActions {
-		if expression.MatchString(strings.ToLower(string(action))) {
+// expandAction returns the candidates that pattern matches without regard to case.
+func expandAction(pattern string, candidates []Action) (actions []Action, err error) {
+	lowercasePattern := strings.ToLower(pattern)
+	for _, action := range candidates {
+		if matchWildcards(lowercasePattern, lowercaseActions[action]) {
 			actions = append(actions, action)
 		}
 	}
-	namesObjects := slices.ContainsFunc(s.Resource, func(resource string) bool { return strings.ContainsAny(resource, "/*") })
-	namesBuckets := slices.ContainsFunc(s.Resource, func(resource string) bool { return !strings.Contains(resource, "/") })
-	switch {
-	case len(actions) == 0:
+	if len(actions) == 0 {
 		return nil, fmt.Errorf("action %q is not supported", pattern)
-	case isSubset(actions, objectActions) && !namesObjects:
-		return nil, fmt.Errorf("action %q applies to objects, and needs a Resource such as %sBUCKET/*", pattern, resourcePrefix)
-	case isSubset(actions, bucketActions) && !namesBuckets:
-		return nil, fmt.Errorf("action %q applies to buckets, and needs a Resource such as %sBUCKET", pattern, resourcePrefix)
 	}
 	return actions, nil
 }
 
-func (s statementSyntax) compileConditions() ([]condition, error) {
-	var conditions []condition
-	for operator, parameters := range s.Condition {
-		for name, values := range parameters {
-			translate := conditionOperators[operator]
-			getParameter := conditionParameters[strings.ToLower(name)]
-			if translate == nil || getParameter == nil || len(values) == 0 {
-				return nil, fmt.Errorf("condition %s on %q is not supported; "+
-					"expected StringEquals or StringLike on s3:prefix or s3:delimiter, with a value", operator, name)
-			}
-			expression, err := compileAlternatives(values, translate)
-			if err != nil {
-				return nil, err
-			}
-			conditions = append(conditions, condition{getParameter: getParameter, values: expression})
-		}
+// checkResourceType refuses an action that can match none of the resources. IAM ignores it, which
+// leaves objects unprotected after a Deny of s3:DeleteObject on a bucket without "/*".
+func (s *statementSyntax) checkResourceType(pattern string, actions []Action) error {
+	namesObjects := slices.ContainsFunc(s.Resource, func(resource string) bool { return strings.ContainsAny(resource, "/*") })
+	namesBuckets := slices.ContainsFunc(s.Resource, func(resource string) bool { return !strings.Contains(resource, "/") })
+	switch {
+	case !namesObjects && isSubset(actions, objectActions):
+		return fmt.Errorf("action %q applies to objects, and needs a Resource such as %sBUCKET/*", pattern, resourcePrefix)
+	case !namesBuckets && isSubset(actions, bucketActions):
+		return fmt.Errorf("action %q applies to buckets, and needs a Resource such as %sBUCKET", pattern, resourcePrefix)
 	}
-	if len(conditions) == 0 {
-		return nil, errors.New("has an empty Condition")
-	}
-	return conditions, nil
+	return nil
 }
 
-// compileAlternatives returns an expression that matches a whole text against any of patterns, in linear time.
-func compileAlternatives(patterns []string, translate func(string) string) (*regexp.Regexp, error) {
-	var alternatives []string
-	for _, pattern := range patterns {
-		if strings.Contains(pattern, "${") {
-			return nil, fmt.Errorf("the policy variable in %q is not supported", pattern)
-		}
-		alternatives = append(alternatives, translate(pattern))
+func refuseVariables(text string) error {
+	if strings.Contains(text, "${") {
+		return fmt.Errorf("the policy variable in %q is not supported", text)
 	}
-	return regexp.Compile(`(?s)^(?:` + strings.Join(alternatives, "|") + `)$`)
-}
-
-func translateWildcards(pattern string) string {
-	var expression strings.Builder
-	for _, character := range pattern {
-		switch character {
-		case '*':
-			expression.WriteString(".*")
-		case '?':
-			expression.WriteString(".")
-		default:
-			expression.WriteString(regexp.QuoteMeta(string(character)))
-		}
-	}
-	return expression.String()
+	return nil
 }
 
 func isSubset(actions, superset []Action) bool {

@@ -61,7 +61,8 @@ func TestUnsupportedOrAmbiguousElementsAreRefused(t *testing.T) {
 		{original: `embargo-?`, replacement: strings.Repeat("x", maxDocumentBytes), expected: "maximum 6144"},
 		{original: `"Allow", "Action": "s3:List`, replacement: `"Deny", "Action": "s3:List`, expected: "Condition is supported only"},
 		{original: `s3:ListBucket`, replacement: `s3:*`, expected: "Condition is supported only"},
-		{original: `StringEquals`, replacement: `StringNotLike`, expected: "StringNotLike on"},
+		{original: `StringEquals`, replacement: `StringNotLike`, expected: "names the permitted prefixes"},
+		{original: `StringEquals`, replacement: `NumericEquals`, expected: "NumericEquals on"},
 		{original: `s3:delimiter`, replacement: `aws:SourceIp`, expected: `"aws:SourceIp" is not supported`},
 		{original: `["", "*"]`, replacement: `null`, expected: "with a value"},
 	} {

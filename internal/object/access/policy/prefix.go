@@ -6,24 +6,23 @@ import (
 	"strings"
 )
 
+// EvaluatePrefix is Evaluate for all possible keys that start with request.Key: an Allow must cover each, and a Deny any one.
+func (p *Policy) EvaluatePrefix(request Request) Decision {
+	if p == nil {
+		return NotAllowed
+	}
+	prefix := request.Bucket + "/" + request.Key
+	return p.evaluateStatements(&request, func(s *statement, pattern string) bool {
+		if s.isDeny {
+			return matchesAnyWithPrefix(pattern, prefix)
+		}
+		return strings.HasSuffix(pattern, "*") && matchWildcards(pattern, prefix)
+	})
+}
+
 // AllowsPrefix reports whether action is allowed on every possible key of bucket that starts with prefix.
 func (p *Policy) AllowsPrefix(action Action, bucket, prefix string) bool {
-	prefix = bucket + "/" + prefix
-	isAllowed := false
-	for _, s := range p.statements {
-		if !slices.Contains(s.actions, action) {
-			continue
-		}
-		for _, pattern := range s.resourcePatterns {
-			if s.isDeny && matchesAnyWithPrefix(pattern, prefix) {
-				return false
-			}
-			if !s.isDeny && !isAllowed {
-				isAllowed = matchesAllWithPrefix(pattern, prefix)
-			}
-		}
-	}
-	return isAllowed
+	return p.EvaluatePrefix(Request{Action: action, Bucket: bucket, Key: prefix}) == Allowed
 }
 
 // matchesAnyWithPrefix reports whether pattern matches at least one resource that starts with prefix.
@@ -42,18 +41,9 @@ func matchesAnyWithPrefix(pattern, prefix string) bool {
 	return true
 }
 
-// matchesAllWithPrefix reports whether pattern matches prefix, and has a final wildcard for any suffix.
-func matchesAllWithPrefix(pattern, prefix string) bool {
-	if !strings.HasSuffix(pattern, "*") || !matchesAnyWithPrefix(pattern, prefix) {
-		return false
-	}
-	expression, err := compileAlternatives([]string{pattern}, translateWildcards)
-	return err == nil && expression.MatchString(prefix)
-}
-
 // checkDenyProtectsObjects refuses a Deny that has an object action, and names a bucket but none of
 // its objects. IAM accepts it, and its author believes that the objects are protected.
-func (s statement) checkDenyProtectsObjects() error {
+func (s *statement) checkDenyProtectsObjects() error {
 	actionIndex := slices.IndexFunc(s.actions, func(action Action) bool { return slices.Contains(objectActions, action) })
 	if !s.isDeny || actionIndex < 0 {
 		return nil
@@ -66,7 +56,7 @@ func (s statement) checkDenyProtectsObjects() error {
 }
 
 // listBucketsWithoutObjects returns the bucket patterns of s for which it names no object.
-func (s statement) listBucketsWithoutObjects() (buckets []string) {
+func (s *statement) listBucketsWithoutObjects() (buckets []string) {
 	for _, bucket := range s.resourcePatterns {
 		namesObjectsOfBucket := func(pattern string) bool {
 			return isObjectPattern(pattern) && matchesAnyWithPrefix(pattern, bucket+"/")
@@ -80,21 +70,16 @@ func (s statement) listBucketsWithoutObjects() (buckets []string) {
 
 // extendDeletionDenials makes a stored Deny that checkDenyProtectsObjects would refuse protect its buckets' objects
 // from DeleteObject. Its other actions keep their IAM meaning, so that an upgrade stops no reads or uploads.
-func (p *Policy) extendDeletionDenials() (err error) {
+func (p *Policy) extendDeletionDenials() {
 	for _, s := range p.statements {
 		extension := statement{isDeny: true, actions: []Action{DeleteObject}}
 		for _, bucket := range s.listBucketsWithoutObjects() {
 			extension.resourcePatterns = append(extension.resourcePatterns, bucket+"/*")
 		}
-		if !s.isDeny || !slices.Contains(s.actions, DeleteObject) || extension.resourcePatterns == nil {
-			continue
+		if s.isDeny && slices.Contains(s.actions, DeleteObject) && extension.resourcePatterns != nil {
+			p.statements = append(p.statements, extension)
 		}
-		if extension.resources, err = compileAlternatives(extension.resourcePatterns, translateWildcards); err != nil {
-			return err
-		}
-		p.statements = append(p.statements, extension)
 	}
-	return nil
 }
 
 func isObjectPattern(pattern string) bool {

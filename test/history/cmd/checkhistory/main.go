@@ -18,6 +18,7 @@ import (
 
 	"skerry/internal/config"
 	"skerry/test/history"
+	"skerry/test/history/versions"
 )
 
 type command struct {
@@ -31,6 +32,7 @@ type command struct {
 	Clients         uint16        `default:"32" help:"Concurrent clients."`
 	Keys            uint32        `default:"256" help:"Keys that the clients share."`
 	Rate            float64       `default:"1000" help:"Maximum requests per second; 0 is unlimited."`
+	Versions        bool          `help:"Enable versioning on the bucket, and also read, copy, remove and list versions."`
 	Seed            uint64        `help:"Seed of the workload; random by default."`
 	Timeout         time.Duration `default:"3s" help:"Timeout of each request."`
 	RecoveryTimeout time.Duration `default:"3m" help:"Time for the bucket creation, and for the final read of all keys."`
@@ -75,7 +77,12 @@ func (c *command) checkCluster() error {
 	if err := c.runWithRecoveryTimeout(recorder.CreateBucket); err != nil {
 		return fmt.Errorf("create bucket=%q: %w", c.Bucket, err)
 	}
-	workload := history.Workload{Seed: cmp.Or(c.Seed, rand.Uint64()), ClientCount: int(c.Clients), KeyCount: int(c.Keys), Rate: c.Rate}
+	if c.Versions {
+		if err := c.runWithRecoveryTimeout(func(ctx context.Context) error { return recorder.SetVersioning(ctx, versions.Enabled) }); err != nil {
+			return fmt.Errorf("enable versioning on bucket=%q: %w", c.Bucket, err)
+		}
+	}
+	workload := history.Workload{Seed: cmp.Or(c.Seed, rand.Uint64()), ClientCount: int(c.Clients), KeyCount: int(c.Keys), Rate: c.Rate, UsesVersions: c.Versions}
 	fmt.Printf("workload: bucket=%s prefix=%s seed=%d duration=%v\n", c.Bucket, options.Prefix, workload.Seed, c.Duration)
 	ctx, restoreSignals := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	ctx, cancel := context.WithTimeout(ctx, c.Duration)

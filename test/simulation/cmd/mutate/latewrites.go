@@ -69,6 +69,31 @@ var lateWriteMutations = []mutation{
 		replacement: "return false", test: "kv:TestWriteThatMeetsAFreezeAtItsStartIsRefusedWhateverItsKeyHolds",
 	},
 	{
+		name: "assumed-freeze", directory: "kv/sendtime", function: "HasUnknownAge",
+		replacement: "return false", test: "kv:TestWriteFromBeforeAFreezeOfUnknownDurationIsRefused",
+	},
+	{
+		name: "creation-after-arrival", directory: "kv/client", function: "checkModTime",
+		original: "w.request.GetHeaderAge()", replacement: "(-time.Hour)", test: "kv:TestCreationTimeAfterItsArrivalDoesNotMakeARequestNewer",
+	},
+	{
+		name: "creation-by-other-clocks", directory: "kv/client", function: "checkModTime",
+		original: "protocol.MayReplaceLate(arrivalTime, w.SentAfter)", replacement: "true", test: "kv:TestCreationTimeAfterItsArrivalDoesNotHideTheDelayOfAProxy",
+	},
+	{
+		name: "assumed-freeze-in-presigned-uploads", directory: "kv/sendtime", function: "HasUnknownAge",
+		original: "since = summary.startedAt", replacement: "_ = since", test: "kv:TestUploadWhoseEndIsReadAfterAFreezeOfUnknownDurationIsRefused",
+	},
+	{
+		name: "authorization-at-commit", directory: "kv/client", function: "limitToAuthorization",
+		replacement: "return nil", test: "api/s3api:TestUploadThatOutlastsItsKeyDoesNotApply",
+	},
+	{
+		name: "expiry-of-authorization", directory: "kv/client", function: "limitToAuthorization",
+		original: "min(request.ExpiresAt, validUntil)", replacement: "min(request.ExpiresAt, max(validUntil, request.ExpiresAt))",
+		test: "kv:TestHolderEnforcesTheExpiryOfAnAuthorization",
+	},
+	{
 		name: "stall-during-body", directory: "kv/sendtime", function: "HasLongStall",
 		replacement: "return false", test: "kv:TestBodyThatWaitedThroughALongStallDoesNotApply",
 	},
@@ -103,6 +128,10 @@ var lateWriteMutations = []mutation{
 	{
 		name: "age-of-clock-samples", directory: "cluster/quorum", function: "Now",
 		original: ".EstimateWallTime", replacement: ".WallTime", test: "kv:TestOldClockSamplesDoNotDelayTheTimeOfASet",
+	},
+	{
+		name: "clocks-of-other-sets", directory: "kv/client", function: "findEarliestNow",
+		replacement: "return w.client.sets.Get(w.Key.Set).EarliestNow()", test: "kv:TestLateWriteIsRefusedIfItsKeyHasMovedToSlowerClocks",
 	},
 	{
 		name: "earliest-set-time", directory: "cluster/quorum", function: "EarliestNow",

@@ -3,7 +3,7 @@
 //	mutate list [SELECTOR...]               prints each mutation's name, the violations or the test that detect it, its first seed and its schedule
 //	mutate write DIRECTORY [SELECTOR...]    writes the files of a build overlay, in which $SKERRY_MUTATION selects a mutation at run time
 //
-// A selector is the name of a mutation or of a group: tests, seeds or moves. The default is all mutations.
+// A selector is the name of a mutation or of a group: tests, seeds, moves, versions or packs. The default is all mutations.
 package main
 
 import (
@@ -82,7 +82,11 @@ func (m mutation) matchesSelector(selector string) bool {
 	case "seeds":
 		return m.test == ""
 	case "moves":
-		return m.firstSeed >= firstMoveSeed
+		return m.firstSeed >= firstMoveSeed && m.firstSeed < firstVersionSeed
+	case "versions":
+		return m.firstSeed >= firstVersionSeed && m.firstSeed < firstPackSeed
+	case "packs":
+		return m.firstSeed >= firstPackSeed
 	}
 	return m.name == selector
 }

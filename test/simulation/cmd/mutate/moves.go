@@ -8,12 +8,24 @@ import (
 const firstMoveSeed = 1_000_000
 
 func listAllMutations() []mutation {
-	all := slices.Concat(mutations, lateWriteMutations, loadMutations)
+	all := slices.Concat(mutations, lateWriteMutations, protectionMutations, credentialMutations, policyMutations, retentionMutations, directedVersionMutations, loadMutations)
 	for _, m := range moveMutations {
 		m.firstSeed += firstMoveSeed
 		all = append(all, m)
 	}
-	return all
+	for _, m := range versionMutations {
+		m.firstSeed += firstVersionSeed
+		all = append(all, m)
+	}
+	for _, m := range packMutations {
+		m.firstSeed += firstPackSeed
+		all = append(all, m)
+	}
+	for _, m := range simulatedLockMutations {
+		m.firstSeed += firstLockSeed
+		all = append(all, m)
+	}
+	return append(all, directedLockMutations...)
 }
 
 // moveMutations remove the rules of slot moves, handovers and hardware moves. ../../README.md states each rule.
@@ -35,7 +47,7 @@ var moveMutations = []mutation{
 		original: "v.checkServing(request.Key)", replacement: "nil", violations: "linearizability", schedule: "outdatedSource",
 	},
 	{
-		name: "epoch-check-of-scans", directory: "kv/client", function: "ScanPage",
+		name: "epoch-check-of-scans", directory: "kv/client", function: "readInCurrentLayout",
 		original: "outdated < 0", replacement: "true", violations: "linearizability", schedule: "outdatedSource",
 	},
 	{
@@ -83,7 +95,7 @@ var moveMutations = []mutation{
 	},
 	{
 		name: "relocation-condition", directory: "object/reference", function: "swapBatch",
-		original:    "target.Condition.IfRevision = stored.Revision",
+		original:    "target.Condition = stored.RequireUnchanged()",
 		replacement: "current, _ := r.writer.records.Get(ctx, target.Key, false); target.Condition.IfRevision = current.Revision",
 		test:        "maintenance/rebalance:TestRelocationKeepsConcurrentChanges",
 	},

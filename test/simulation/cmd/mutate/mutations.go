@@ -78,9 +78,9 @@ var mutations = []mutation{
 		original: "nextKey = reply.nextKey", replacement: "_ = nextKey", test: "../test/healing:TestComparisonCopiesMoreKeysThanOneReplyHolds",
 	},
 	{
-		name: "bulk-copy-of-marked-revisions", directory: "storage/tablestore", function: "ScanMarkedRecords",
+		name: "bulk-copy-of-marked-revisions", directory: "storage/tablestore", function: "GetMarkedRecords",
 		original: "entry.Record.Flags&revisioned.Marked == 0", replacement: "entry.Record.Revision.IsZero()",
-		test: "storage/tablestore:TestScanMarkedRecords",
+		test: "storage/tablestore:TestListInLogOrder",
 	},
 	{
 		name: "bulk-copy-refuses-unmarked-revisions", directory: "kv/catchup", function: "decodeLogPage",
@@ -170,6 +170,10 @@ var mutations = []mutation{
 		original: `bucket.Revision == ""`, replacement: "false", test: "object/bucket:TestPausedCreationReusesNoEpoch",
 	},
 	{
+		name: "mark-before-a-policy", directory: "object/bucket", function: "markAccess",
+		replacement: "return nil", test: "object/bucketconfig:TestRecreatedBucketNeverGetsACachedPolicyThatWasNotCopied",
+	},
+	{
 		name: "epoch-of-a-removed-bucket", directory: "object/bucket", function: "removeDeletedBucket",
 		original: "last.Epoch < deleted.Epoch", replacement: "last.Epoch == 0", test: "object/bucket:TestDeletedBucketLeavesNothingToListAndKeepsItsEpoch",
 	},
@@ -178,8 +182,8 @@ var mutations = []mutation{
 		replacement: "return nil", test: "object/bucketconfig:TestRecreatedBucketLosesTheCachedConfiguration",
 	},
 	{
-		name: "age-of-configuration-revisions", directory: "object/bucketconfig", function: "findConfiguration",
-		original: "min(age, tableAge)", replacement: "0", test: "object/bucketconfig:TestOutageOfAnotherSetFailsNoLookup",
+		name: "age-of-configuration-revisions", directory: "object/bucketconfig", function: "lookUp",
+		original: "confirmed = table.scanStart", replacement: "confirmed = now", test: "object/bucketconfig:TestOutageOfAnotherSetFailsNoLookup",
 	},
 	{
 		name: "listing-of-unmarked-revisions", directory: "kv/client", function: "needsHolder",
