@@ -177,6 +177,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [The load generator's CPU cost and checks](bench-generator.md)
 - [MinIO on one host](bench-minio.md)
 - [The main job at full size: where the time goes](full-size-run.md)
+- [The main job: the final measurement](final-main-job.md)
 - [Where the CPU time of one host goes](one-host-cpu.md)
 - [The CPU time of ranges and large transfers](large-transfer-cpu.md)
 - [Measurements of the first storage format](first-format-results.md)
