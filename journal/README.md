@@ -188,6 +188,7 @@ The first line of an entry says whether its decision is current, superseded or r
 ## Bugs
 
 - [A backup deleted a renamed object of the next run](bugs/backup-deleted-object-of-next-run.md)
+- [A test fixture left the healer with an old repair queue](bugs/fixture-left-healer-with-old-queue.md)
 - [A bad sector or read-only flash made a change of `flash` fail for ever](bugs/flash-change-with-damage.md)
 - [A change that a slow upload absorbed left no start time](bugs/absorbed-change-left-no-start-time.md)
 - [A completion got 412 because of its own object](bugs/completion-failed-its-own-condition.md)

@@ -7,8 +7,13 @@ func (c *Cluster) DetachSet(sets ...int) (attach func()) {
 	for _, node := range c.Nodes {
 		for _, set := range sets {
 			if store := node.Replicas.Store(set); store != nil {
+				// A healer consumes the repair queue of one attachment, so it must restart with the replica.
+				node.Healer.Detach(set)
 				node.Replicas.Detach(set)
-				attachFunctions = append(attachFunctions, func() { node.Replicas.Attach(store) })
+				attachFunctions = append(attachFunctions, func() {
+					node.Replicas.Attach(store)
+					node.Healer.Attach(store)
+				})
 			}
 		}
 	}
