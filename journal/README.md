@@ -174,6 +174,7 @@ The first line of an entry says whether its decision is current, superseded or r
 ## Measurements
 
 - [Baseline](baseline.md)
+- [What each control loop gains](control-loop-gains.md)
 - [The load generator's CPU cost and checks](bench-generator.md)
 - [MinIO on one host](bench-minio.md)
 - [The main job at full size: where the time goes](full-size-run.md)
