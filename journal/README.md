@@ -1,190 +1,214 @@
 # Journal
 
-One entry per bug, and one per design decision: the problem, the options, their measurements, and what failed. An entry describes the code at the time
-of its decision, and its figures often come from a busy machine. [docs/](../docs) describes the product as it is now.
-The first line of an entry says whether its decision is current, superseded or reverted.
+Each entry records one design decision: the problem, the options, their measurements, and what failed. It describes the code at the time
+of that decision, and its figures often come from a busy machine. [docs/](../docs) describes the product as it is now.
+An entry's first line says whether it is current, superseded or reverted. Entries for single [bugs](#bugs) are listed last.
+
+To learn the design, start with [majority locks](locks-not-consensus.md), [the record protocol](record-protocol.md), [the log](own-log.md),
+[containers](extent-containers.md), [the simulation](simulation.md) and [the main job at full size](full-size-run.md).
 
 ## Locks and records
 
-- [Many clients that update one key conditionally](conditional-updates.md)
-- [Where object lock is enforced](protection-at-the-holder.md)
-- [Loads, hedges and the size of the holder's cache](holder-loads.md)
-- [Combining a hot key's requests](hot-key-combining.md)
-- [Inline objects: shard count, size limit and device operations](inline-shards.md)
-- [Writes that arrive late](late-writes.md)
-- [Late writes by signing time, 507, and unknown outcomes](send-time.md)
-- [The cost of a listing, and 480 servers](listing-cost.md)
-- [Listing after many deletions](listing-tombstones.md)
-- [Per-key locks or range locks](lock-granularity.md)
-- [Majority locks instead of a consensus log](locks-not-consensus.md)
-- [The lock and record protocol](record-protocol.md)
-- [One seek for a cold small GET](small-object-bodies.md)
-- [Tickets as token ranges](write-tickets.md)
-- [The rules of a write as arguments](write-rules.md)
-- [An authorization expires on the holder's clock](expiry-of-authorizations.md)
-- [A model of object versions](model-of-versions.md)
-- [Object versions in the record protocol](versions.md)
-- [Checking histories of versions](checker-of-versions.md)
-- [Object lock above the records, and its checker](object-lock-for-users.md)
-- [The feed of events](event-feed.md)
+- [Majority locks instead of a consensus log](locks-not-consensus.md). Why there is no Raft group for each set, and what that costs.
+- [The lock and record protocol](record-protocol.md). The budget of calls for each operation, request lists and incarnations.
+- [Per-key locks or range locks](lock-granularity.md). Reads keep per-key locks, and writes get partition locks.
+- [Tickets as token ranges](write-tickets.md). A write applies at most once without an earlier round trip.
+- [Combining a hot key's requests](hot-key-combining.md). Gateways combine waiting requests, so a holder's queue stays short.
+- [Many clients that update one key conditionally](conditional-updates.md). The losers' retries must leave time for the winner.
+- [Inline objects: shard count, size limit and device operations](inline-shards.md). Seeks against space for small objects.
+- [One seek for a cold small GET](small-object-bodies.md). The preferred holder's disk stores the whole body.
+- [Loads, hedges and the size of the holder's cache](holder-loads.md). A cold read no longer delays its key's writes or outlives its client.
+- [The cost of a listing](listing-cost.md). Fewer messages for a LIST that asks every set.
+- [Listing after many deletions](listing-tombstones.md). Disks skip tombstones instead of sending them.
 
-## Disk storage
+## Late writes and revocation
 
-- [Disk calls and the Go scheduler](blocking-disk-calls.md)
-- [Disk: bad sectors, lost entries and exhausted resources](disk-damage.md)
-- [Disk: the CPU time of a commit](disk-commit-cost.md)
-- [Disk: optional flash](disk-flash.md)
-- [Flash: the body cache, and 150 million records](flash-body-cache.md)
-- [Disk: 30 minutes with all background work](disk-long-run.md)
-- [Disk: an overload that sustained itself](disk-overload.md)
-- [Disk: index block size, and 50 million records](disk-index-blocks.md)
-- [Index: compression and packed rows](index-compression.md)
-- [Index: when it exceeds the memory](index-beyond-memory.md)
-- [Index: staying in the page cache](index-residency.md)
-- [Disk lifecycle and the cluster state](disk-lifecycle.md)
-- [Disk: writes that neither block nor read the index](disk-overlay.md)
-- [Disk: one seek per commit](disk-prewritten-log.md)
-- [Disk: compaction, index rebuilds and damage](disk-recovery.md)
-- [Disk: destroyed sectors and retired keys](disk-sectors-and-keys.md)
-- [Disk: measuring the medium once](disk-media.md)
-- [Disk: reading the index before serving](disk-index-preload.md)
-- [Disk: one I/O scheduler](disk-scheduler.md)
-- [Sharing a hard disk by measured time](disk-time-shares.md)
-- [Giving a rebuild's sources less to do](disk-deadlines.md)
-- [The main job at two and three times the peak load](rebuild-headroom.md)
-- [An own log, with Pebble only as its index](own-log.md)
+- [Late writes by signing time, 507, and unknown outcomes](send-time.md). A retry tells a wrong clock from a delay.
+- [Writes that arrive late](late-writes.md). The first design, which measured only the delay inside the server. *Superseded.*
+- [The rules of a write as arguments](write-rules.md). An explicit object replaces values in a context.
+- [An authorization expires on the holder's clock](expiry-of-authorizations.md). The holder enforces the 3 s of a revocation.
+
+## Versions and object lock
+
+- [A model of object versions](model-of-versions.md). Heads and rows, designed in a model before the product.
+- [Object versions in the record protocol](versions.md). The three rules of that model that the product had to replace.
+- [Versions in the S3 API, their expiry, and the restore of a bucket](versions-for-users.md). Who may destroy a version, and hot keys with many versions.
+- [Where object lock is enforced](protection-at-the-holder.md). The holder checks each removal in the key's order.
+- [Object lock above the records, and its checker](object-lock-for-users.md). The default retention, the S3 API and the permissions.
+
+## The log and index of a disk
+
+- [An own log, with Pebble only as its index](own-log.md). A checksummed log is the only source of truth.
+- [Disk: writes that neither block nor read the index](disk-overlay.md). Recent changes stay in memory until a checkpoint.
+- [Disk: one seek per commit](disk-prewritten-log.md). Segments are filled with zeros, so a sync needs no journal commit.
+- [Disk: the CPU time of a commit](disk-commit-cost.md). Ways to write and sync a group on flash.
+- [Disk calls and the Go scheduler](blocking-disk-calls.md). Short syncs held the runtime's processors.
+- [Disk: compaction, index rebuilds and damage](disk-recovery.md). The change log and removals must outlive compaction.
+- [Disk: bad sectors, lost entries and exhausted resources](disk-damage.md). Which state survives a lost entry.
+- [Disk: destroyed sectors and retired keys](disk-sectors-and-keys.md). No write may touch a sector with acknowledged bytes.
+- [Disk lifecycle and the cluster state](disk-lifecycle.md). When an empty directory may be formatted, and which disk it becomes.
+- [Disk: index block size, and 50 million records](disk-index-blocks.md). Larger blocks for restarts, heap and listings.
+- [Index: compression and packed rows](index-compression.md). MinLZ, Zstandard and packed rows for realistic keys.
+- [Disk: reading the index before serving](disk-index-preload.md). A rebooted disk must not seek for each lookup.
+- [Index: staying in the page cache](index-residency.md). The index's pages are marked as used, so the kernel evicts others.
+- [Index: when it exceeds the memory](index-beyond-memory.md). A disk refuses a read for which it would seek.
+- [Disk: optional flash](disk-flash.md). The index and the newest segments move to one flash device.
+- [Flash: the body cache, and 150 million records](flash-body-cache.md). The rest of that device caches small bodies.
+
+## Scheduling a hard disk
+
+- [Sharing a hard disk by measured time](disk-time-shares.md). Each class of I/O gets a share of the disk's time.
+- [Giving a rebuild's sources less to do](disk-deadlines.md). Commits by deadline, and shorter maintenance calls.
+- [The main job at two and three times the peak load](rebuild-headroom.md). Read depth and longer turns for healing.
+- [Disk: an overload that sustained itself](disk-overload.md). Queued reads that the load did not require.
+- [Disk: measuring the medium once](disk-media.md). A probe at the first start replaces a guess from every read.
+- [Disk: one I/O scheduler](disk-scheduler.md). The first scheduler, with fixed deadlines. *Superseded.*
 
 ## Extents
 
-- [Popular objects from memory](extent-read-cache.md)
-- [A contended key above the inline limit](contended-uploads.md)
-- [One more byte: hot keys above the inline limit](size-cliffs.md)
-- [Containers instead of a file per shard](extent-containers.md)
-- [A disk that fails during an upload or a read](extent-failover.md)
-- [Extent layout: unit size, shard count and throughput](extent-layout.md)
-- [Objects of 128 KiB to 8 MiB](extent-medium-objects.md)
-- [Packs](packs.md)
-- [The seeks of uploads and deletions](extent-write-seeks.md)
-- [Fewer seeks for uploads](upload-seeks.md)
-- [Fewer seeks for downloads](download-seeks.md)
-- [Slow clients, paused gateways and absent servers](extent-slow-clients.md)
-- [Uploads that do not depend on the slowest server](extent-spare-shards.md)
-- [Streams on hard disks, and one large file](extent-streams.md)
+- [Containers instead of a file per shard](extent-containers.md). Sparse files with holes save the filesystem's seeks.
+- [Uploads that do not depend on the slowest server](extent-spare-shards.md). One spare shard, which transcoding later removes.
+- [Objects of 128 KiB to 8 MiB](extent-medium-objects.md). Fewer data shards trade space for seeks.
+- [Packs](packs.md). Settled medium objects share wide extents.
+- [Streams on hard disks, and one large file](extent-streams.md). Keeping all disks busy with multipart transfers.
+- [The seeks of uploads and deletions](extent-write-seeks.md). Attributing each seek, and batching flushes.
+- [Fewer seeks for uploads](upload-seeks.md). Large PUTs, and clients that send one part at a time.
+- [Fewer seeks for downloads](download-seeks.md). Where a download's disk time goes, and a regression that was noise.
+- [Slow clients, paused gateways and absent servers](extent-slow-clients.md). Slow transfers must not hold shared memory.
+- [Popular objects from memory](extent-read-cache.md). A block cache at the disks' servers.
+- [A contended key above the inline limit](contended-uploads.md). An intent lets only the winner write shards.
+- [One more byte: hot keys above the inline limit](size-cliffs.md). Hot keys are stored inline up to 1 MiB.
+- [A disk that fails during an upload or a read](extent-failover.md). Encoding again after a failure, and decoding around one. *Superseded.*
+- [Extent layout: unit size, shard count and throughput](extent-layout.md). The first choice of units and shard counts. *Superseded.*
 
-## Healing
+## Healing and garbage collection
 
-- [Catching up with 50 million records](catch-up.md)
-- [Copying 50 million records in two hours](bulk-copy.md)
-- [Finding unreferenced extents](heal-garbage-collection.md)
-- [Rebuilding on hard disks](heal-hard-disks.md)
-- [One repair queue, and healing that nothing single can stop](heal-one-queue.md)
-- [Pacing background work](heal-pacing.md)
-- [Rebuilding hard disks at the peak load](heal-physical-order.md)
-- [Pacing a rebuild by rate](heal-rebuild-rate.md)
-- [Client reads beside a rebuild, and the last gaps in its rate](heal-read-priority.md)
-- [Decoding repairs at the sources](repair-at-sources.md)
-- [One pacer, and progress from the remaining work](one-pacer.md)
-- [Pacing scans by disk time](disk-time-pacing.md)
+- [Catching up with 50 million records](catch-up.md). Cursors with spans, digests and a bulk copy.
+- [Copying 50 million records in two hours](bulk-copy.md). The source lists records in log order from its index.
+- [One repair queue, and healing that nothing single can stop](heal-one-queue.md). One queue for records and extents, with a capacity for each.
+- [Rebuilding hard disks at the peak load](heal-physical-order.md). Shards are rebuilt in the order in which they lie on a peer.
+- [Client reads beside a rebuild, and the last gaps in its rate](heal-read-priority.md). The p99 and the rate of rebuilds and sweeps.
+- [Decoding repairs at the sources](repair-at-sources.md). The rebuilding server receives one shard instead of eleven.
+- [Finding unreferenced extents](heal-garbage-collection.md). An index of extents by parent.
+- [One pacer, and progress from the remaining work](one-pacer.md). Three controllers become one.
+- [Pacing a rebuild by rate](heal-rebuild-rate.md). Token buckets give the floor a guaranteed rate.
+- [Pacing scans by disk time](disk-time-pacing.md). A step's duration was the wrong cost.
+- [Pacing background work](heal-pacing.md). The first duty cycle. *Superseded.*
+- [Rebuilding on hard disks](heal-hard-disks.md). The first rebuild on modelled disks. *Superseded.*
 
-## Peer transport
+## Peer transport and slow servers
 
-- [Moving keys away from overloaded and stalled servers](overloaded-holders.md)
-- [What 48 machines wait for](waits-on-48-machines.md)
-- [A server that is slow but alive](starved-server.md)
-- [One expected delay for each disk and class](expected-delay.md)
-- [An own peer transport](own-transport.md)
-- [Peer health by group, and what a load balancer sees](peer-health.md)
-- [Addresses, DNS and duplicate processes](peer-handshake.md)
-- [Sizing the send window](transport-flow-control.md)
-- [When the transport writes](transport-flushing.md)
-- [Keeping Control latency low beside bulk data](transport-priorities.md)
+- [An own peer transport](own-transport.md). One TLS connection for each pair, with four classes.
+- [Keeping Control latency low beside bulk data](transport-priorities.md). Small frames and a window protect lease refreshes.
+- [Sizing the send window](transport-flow-control.md). Four designs, and why jitter defeated the first.
+- [When the transport writes](transport-flushing.md). Small frames share a write under load.
+- [Addresses, DNS and duplicate processes](peer-handshake.md). Changed addresses, slow DNS, and two processes with one name.
+- [Peer health by group, and what a load balancer sees](peer-health.md). Servers are compared within their group.
+- [Sharing what one server knows about a fault](fault-reports.md). Servers report slow disks and silent peers to each other.
+- [Moving keys away from overloaded and stalled servers](overloaded-holders.md). A few slow machines set the cluster's p99.
+- [A server that is slow but alive](starved-server.md). It also gives up its clients and its disks' reads.
+- [One expected delay for each disk and class](expected-delay.md). One estimate replaces seven rules for avoiding disks.
 
-## Objects and the S3 API
+## Admission and overload
 
-- [The audit log and key policies](audit-and-policies.md)
-- [Permissions and logs that fail safely](access-and-logs.md)
-- [Proving that a copy is equal](migration-and-backup.md)
-- [CORS and lifecycle rules](bucket-rules.md)
-- [Versions in the S3 API, their expiry, and the restore of a bucket](versions-for-users.md)
-- [Many buckets, uploads and parts](large-counts.md)
-- [One cache for bucket configurations](bucket-configuration.md)
-- [Removing the records of deleted buckets](deleted-buckets.md)
-- [Expired access keys](expired-keys.md)
-- [Temporary credentials without stored state](temporary-credentials.md)
-- [Bucket policies without a new single point of failure](bucket-policies.md)
-- [Bucket usage and quotas](bucket-usage.md)
-- [A coordinator for each quota](quota-coordinator.md)
-- [Storing and caching access keys](object-access-keys.md)
-- [A PUT that races with DeleteBucket](object-bucket-deletion.md)
-- [Long layouts, and the cost of the object layer](object-layout.md)
-- [Atomic multipart completion](object-multipart.md)
-- [The packages of the object layer](object-packages.md)
-- [One fair queue](fair-queue.md)
-- [Credits from the disks](disk-credits.md)
-- [A bulk load of tiny objects, and their deletion](bulk-load.md)
-- [Admission control](s3-admission.md)
-- [Throughput far beyond saturation](overload-collapse.md)
-- [Idle and slow connections](s3-connections.md)
-- [Inputs that are honoured or refused, and what real clients send](s3-inputs.md)
-- [One system call per response](s3-response-writes.md)
+- [One fair queue](fair-queue.md). Every queue serves access keys equally.
+- [Credits from the disks](disk-credits.md). Disks limit the bytes in flight, instead of gateways guessing.
+- [Throughput far beyond saturation](overload-collapse.md). Two causes of a collapse with thousands of clients.
+- [A bulk load of tiny objects, and their deletion](bulk-load.md). Less padding, and bundles for DeleteObjects.
+- [Idle and slow connections](s3-connections.md). Thousands of open connections must not exclude others.
+- [Admission control](s3-admission.md). The first gates, and paced refusals. *Superseded.*
+- [What each control loop gains](control-loop-gains.md). One table for all loops.
+
+## Objects, buckets and the S3 API
+
+- [The packages of the object layer](object-packages.md). One type with 112 methods is split by job.
+- [Long layouts, and the cost of the object layer](object-layout.md). An index in the extent map, for ranges of 10,000 parts.
+- [Atomic multipart completion](object-multipart.md). Two records change without a transaction.
+- [A PUT that races with DeleteBucket](object-bucket-deletion.md). A scope can close during a write.
+- [Removing the records of deleted buckets](deleted-buckets.md). The record moves to a kind that listings do not read.
+- [CORS and lifecycle rules](bucket-rules.md). Where the documents are stored, and who runs the expiry.
+- [One cache for bucket configurations](bucket-configuration.md). One server scans, and the others poll it.
+- [Many buckets, uploads and parts](large-counts.md). 10,000 buckets, uploads or parts.
+- [Bucket usage and quotas](bucket-usage.md). Each disk counts in its checkpoint.
+- [A coordinator for each quota](quota-coordinator.md). Small local shares, and one server for the rest.
+- [The feed of events](event-feed.md). Lanes of records deliver each event at least once.
+- [Inputs that are honoured or refused, and what real clients send](s3-inputs.md). Each operation lists its inputs, and others are refused.
+- [One system call per response](s3-response-writes.md). Batched writes showed no gain. *Reverted.*
+
+## Access and encryption
+
+- [Storing and caching access keys](object-access-keys.md). One mergeable table in three sets.
+- [Expired access keys](expired-keys.md). A creation revokes them before they fill the table.
+- [Temporary credentials without stored state](temporary-credentials.md). A session is an encrypted token.
+- [The audit log and key policies](audit-and-policies.md). Their cost on the path of every request.
+- [Permissions and logs that fail safely](access-and-logs.md). Indirect deletions, frozen machines and lost lines.
+- [Bucket policies without a new single point of failure](bucket-policies.md). Every set has a copy of the policy.
+- [Rotating the root key and the cluster secret](secret-rotation.md). Rolling restarts replace an outage.
+- [Encryption at rest](disk-encryption.md). Files keep their sizes and offsets.
+
+## Growing and shrinking
+
+- [The layout as data](layout-as-data.md). A stored slot table replaces a formula.
+- [Moving slots between sets](slot-moves.md). Slots are assigned at once, and keys are read through.
+- [Moves in batches](move-batches.md). Keys move in the order of their writes.
+- [Pacing slot moves](move-pacing.md). Why a move doubled the p99. *Superseded.*
+- [Moving a server to new hardware](hardware-replacement.md). Copying disks instead of rebuilding them.
 
 ## Upgrades and operations
 
-- [Fencing the earlier runs of skerry-copy](copy-leases.md)
-- [One HAProxy configuration for 2.6 to 3.4](proxy-versions.md)
-- [Two defaults that needed a caveat](safe-defaults.md)
-- [Cluster-wide views without a collector](console-and-metrics.md)
-- [Encryption at rest](disk-encryption.md)
-- [Draining, and testing the manual](drain-and-procedures.md)
-- [Where the cluster's format version lives](format-versions.md)
-- [Reading from format version 1, but operating only from 4](format-floor.md)
-- [Moving a server to new hardware](hardware-replacement.md)
-- [The layout as data](layout-as-data.md)
-- [Moving slots between sets](slot-moves.md)
-- [Adding and retiring servers on separate machines](resize-separate-machines.md)
-- [Pacing slot moves](move-pacing.md)
-- [Moves in batches](move-batches.md)
-- [A failing test for each rule of moves](move-rules.md)
-- [Problems of clients and buckets, resize progress and replaced machines](operator-status.md)
-- [Operator and user trial](operator-trial.md)
-- [Go runtime defaults](runtime-defaults.md)
-- [Huge pages for the heap](huge-pages.md)
-- [Rotating the root key and the cluster secret](secret-rotation.md)
-- [The cost of a status](status-cost.md)
-- [What `healthy` means](status-healthy.md)
+- [Where the cluster's format version lives](format-versions.md). Two numbers in each disk's identity.
+- [Reading from format version 1, but operating only from 4](format-floor.md). An explicit migration replaces the old writers.
+- [What `healthy` means](status-healthy.md). It must cover every acknowledged write.
+- [The cost of a status](status-cost.md). Scrapes share one status.
+- [Cluster-wide views without a collector](console-and-metrics.md). Any server shows the whole cluster.
+- [Problems of clients and buckets, resize progress and replaced machines](operator-status.md). What only one server or client could see.
+- [Draining, and testing the manual](drain-and-procedures.md). Long downloads finish, and tests run the documented commands.
+- [Two defaults that needed a caveat](safe-defaults.md). The drain delay, and unmounted directories.
+- [One HAProxy configuration for 2.6 to 3.4](proxy-versions.md). Three faults that CI's single version had hidden.
+- [Proving that a copy is equal](migration-and-backup.md). Sizes and times prove nothing, so bytes are compared.
+- [Fencing the earlier runs of skerry-copy](copy-leases.md). A lease in the destination, and signatures that expire with it.
+- [Go runtime defaults](runtime-defaults.md). Garbage collection and thread counts.
+- [Huge pages for the heap](huge-pages.md). A smaller gain than the first experiment suggested. *Reverted.*
 
-## Fault tests
+## Test methods
 
-- [Faults that the generators lacked](fault-generators.md)
-- [Sharing what one server knows about a fault](fault-reports.md)
-- [Independent promise check](promise-check.md)
-- [A model-run check of the catch-up, the upgrade and the caches](check-of-catch-up-and-caches.md)
-- [A model-run check of object lock, packs and events](check-of-locks-packs-and-events.md)
-- [Checking late, refused and unanswered writes](late-write-checks.md)
-- [Can the simulation fail?](simulation-mutations.md)
-- [Checking packs](checking-packs.md)
-- [Simulating the production code](simulation.md)
-- [Flaky in-process tests](flaky-tests.md)
-- [Flaky tests of real processes](flaky-process-tests.md)
-- [Flaky test of pre-written segments](flaky-prewrite-test.md)
-- [The duration of CI](ci-schedule.md)
-- [The earlier forms of loosened tests](loosened-tests.md)
-- [A model's review of the tests that changed after commit 8726206](review-of-changed-tests.md)
+- [Simulating the production code](simulation.md). Replaying whole clusters from a seed.
+- [Can the simulation fail?](simulation-mutations.md) Each safety rule is removed in turn.
+- [A failing test for each rule of moves](move-rules.md). Mutations of the real code of moves.
+- [Faults that the generators lacked](fault-generators.md). Faults that directed tests had found first.
+- [Checking late, refused and unanswered writes](late-write-checks.md). Three gaps of the random tests.
+- [Checking histories of versions](checker-of-versions.md). Bounds for each version, and a search for the rest.
+- [Checking packs](checking-packs.md). A workload in which packs are really removed.
+- [The duration of CI](ci-schedule.md). One build for all mutations, and one dependency graph.
+- [Flaky in-process tests](flaky-tests.md). Virtual time does not fix the order of goroutines.
+- [Flaky tests of real processes](flaky-process-tests.md). Failures on an overloaded host.
+- [Flaky test of pre-written segments](flaky-prewrite-test.md). The test was wrong, not the product.
+
+## Checks and reviews
+
+- [Independent promise check](promise-check.md). Recorded histories against each guarantee.
+- [A model-run check of the catch-up, the upgrade and the caches](check-of-catch-up-and-caches.md). No loss, and one bug in the upgrade.
+- [A model-run check of object lock, packs and events](check-of-locks-packs-and-events.md). No loss of objects, and one lost event.
+- [Adding and retiring servers on separate machines](resize-separate-machines.md). Growth and retirement under power losses.
+- [Operator and user trial](operator-trial.md). A fresh clone, operated from the manual alone.
+- [The earlier forms of loosened tests](loosened-tests.md). Each stricter form was run again.
+- [A model's review of the tests that changed after commit 8726206](review-of-changed-tests.md). Which changes made a test weaker.
 
 ## Measurements
 
-- [Baseline](baseline.md)
-- [What each control loop gains](control-loop-gains.md)
-- [The load generator's CPU cost and checks](bench-generator.md)
-- [MinIO on one host](bench-minio.md)
-- [The main job at full size: where the time goes](full-size-run.md)
-- [The main job: the final measurement](final-main-job.md)
-- [Where the CPU time of one host goes](one-host-cpu.md)
-- [The CPU time of ranges and large transfers](large-transfer-cpu.md)
-- [Measurements of the first storage format](first-format-results.md)
-- [One host: against the baseline 80797c9, and attempts on large transfers](one-host-results.md)
-- [Latency and faults on separate machines](separate-machines.md)
-- [What the fixes since 071869f cost together](cost-of-the-fixes.md)
+- [The main job: the final measurement](final-main-job.md). Alternating runs against commit 8726206.
+- [The main job at full size](full-size-run.md). Where the time goes with 50 million records on each disk.
+- [What 48 machines wait for](waits-on-48-machines.md). Why the cluster saturates with idle cores.
+- [Latency and faults on separate machines](separate-machines.md). The first runs on 16 and 48 machines.
+- [Disk: 30 minutes with all background work](disk-long-run.md). Compaction, purges and the sweep beside the load.
+- [Where the CPU time of one host goes](one-host-cpu.md). The cost of a small request, and its floor.
+- [The CPU time of ranges and large transfers](large-transfer-cpu.md). Each pass over the bytes.
+- [What the fixes since 071869f cost together](cost-of-the-fixes.md). Alternating runs on one host.
+- [The load generator's CPU cost and checks](bench-generator.md). The generator shares the servers' cores.
+- [MinIO on one host](bench-minio.md). The figures for comparison.
+- [One host: against the baseline 80797c9, and attempts on large transfers](one-host-results.md). The first ratios to the baseline. *Superseded.*
+- [Measurements of the first storage format](first-format-results.md). The figures published with commit 586ee3e. *Superseded.*
+- [Baseline](baseline.md). Commit 80797c9. *Superseded.*
 
 ## Bugs
 
