@@ -213,6 +213,7 @@ To learn the design, start with [majority locks](locks-not-consensus.md), [the r
 ## Bugs
 
 - [A backup deleted a renamed object of the next run](bugs/backup-deleted-object-of-next-run.md)
+- [`heal compact` skipped an object with an unreadable extent map](bugs/erasure-skipped-unreadable-extent-map.md)
 - [A test fixture left the healer with an old repair queue](bugs/fixture-left-healer-with-old-queue.md)
 - [A bad sector or read-only flash made a change of `flash` fail for ever](bugs/flash-change-with-damage.md)
 - [A change that a slow upload absorbed left no start time](bugs/absorbed-change-left-no-start-time.md)

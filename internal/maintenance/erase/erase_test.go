@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -21,6 +22,7 @@ import (
 	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/pack"
 	"skerry/internal/object"
+	"skerry/internal/object/multipart"
 	"skerry/internal/server"
 	"skerry/internal/testutil/testdisk"
 	"skerry/internal/testutil/testnode"
@@ -303,5 +305,69 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 			require.ErrorIs(f, advance(request), admin.ErrInvalidRequest, "request=%+v", request)
 		}
 		require.ErrorIs(f, advance(erase.Request{ID: "id", Phase: erase.PhaseLogs}), format.ErrNotFinalized)
+	})
+}
+
+// dropShards makes the Data of the object at key unreadable, and returns the function that restores it.
+func (f fixture) dropShards(key string) (restoreShards func()) {
+	time.Sleep(time.Second) // The mark arrives.
+	name := recordname.FormatObject(testobject.Bucket, key)
+	var restoreFunctions []func()
+	for _, node := range f.Cluster.Nodes {
+		store := node.Replicas.Store(0)
+		revisions, err := store.Get(name)
+		require.NoError(f, err)
+		require.Len(f, revisions, 1)
+		stored := revisions[0]
+		require.NotZero(f, stored.ShardSize)
+		shard, err := store.ReadShard(f.Ctx, name, stored, 0)
+		require.NoError(f, err)
+		shard = bytes.Clone(shard)
+		stored.Flags &^= revisioned.HasBody
+		replaceRecord := func(flags revisioned.Flags, shard []byte) {
+			replacement := stored
+			replacement.Flags |= flags
+			require.NoError(f, store.Remove(name, stored.Revision))
+			require.NoError(f, testobject.GetError(store.Put(name, replacement, shard, nil)))
+		}
+		replaceRecord(revisioned.NoShard, nil)
+		restoreFunctions = append(restoreFunctions, func() { replaceRecord(0, shard) })
+	}
+	return func() {
+		for _, restoreShard := range restoreFunctions {
+			restoreShard()
+		}
+	}
+}
+
+func TestCommandWaitsForAnUnreadableExtentMap(t *testing.T) {
+	runTest(t, heal.Settings{}, func(f fixture) {
+		marker := f.putMarked("key", containerSize)
+		// The extent map of fewer parts would be in the index.
+		upload := f.UploadParts(multipart.CreateUploadRequest{Key: "key"}, slices.Repeat([][]byte{f.GenerateData(5 << 20)}, 5)...)
+		for _, node := range f.Cluster.Nodes {
+			node.Healer.Detach(0) // It would find the garbage while the extent map is readable.
+		}
+		require.NoError(f, f.BindCompletion(f.Writer, upload)())
+		restoreShards := f.dropShards("key")
+		for _, node := range f.Cluster.Nodes {
+			node.Healer.Attach(node.Replicas.Store(0))
+		}
+
+		command := f.newCommand(testobject.Bucket, "")
+		result, err := command.Run(f.Ctx)
+		require.NoError(f, err)
+		require.NotEmpty(f, f.findFiles(marker))
+		require.Len(f, result.Skipped, len(f.Cluster.Nodes))
+		require.Contains(f, result.Skipped[0].Cause, "extent map")
+
+		var restoration *time.Timer
+		command.OnProgress = func(progress erase.PhaseProgress) {
+			if progress.Phase == erase.PhaseExtents && restoration == nil {
+				restoration = time.AfterFunc(5*time.Second, restoreShards)
+			}
+		}
+		f.requireComplete(command)
+		require.Empty(f, f.findFiles(marker))
 	})
 }

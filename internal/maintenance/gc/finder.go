@@ -2,6 +2,7 @@ package gc
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -198,15 +199,31 @@ func (f *Finder) listShardPage(startParent string, pageSize int) (shards ownedSh
 // findGarbage returns those of shards that no local record references and that
 // this disk, of all that hold the extent, collects.
 func (f *Finder) findGarbage(ctx context.Context, shards ownedShards) []*candidate {
-	f.keepUnreferenced(ctx, shards)
+	f.keepUnreferenced(ctx, shards, nil)
 	return f.selectCandidates(ctx, shards)
 }
 
-// keepUnreferenced deletes from shards those that a local record references.
-func (f *Finder) keepUnreferenced(ctx context.Context, shards ownedShards) {
+// unexaminedShards belong to objects with an unreadable record, so they may or may not be referenced.
+type unexaminedShards struct {
+	shards    ownedShards
+	lastError error
+}
+
+// keepUnreferenced deletes from shards those that a local record references, or may reference.
+// It adds the latter to unexamined, unless that is nil.
+func (f *Finder) keepUnreferenced(ctx context.Context, shards ownedShards, unexamined *unexaminedShards) {
 	for objectNames := range slices.Chunk(slices.Sorted(maps.Keys(shards)), local.ExtentMapBatchSize) {
 		for index, extentMap := range f.ReadExtentMaps(ctx, objectNames) {
-			f.removeReferenced(ctx, objectNames[index], extentMap, shards[objectNames[index]])
+			name := objectNames[index]
+			err := f.removeReferenced(ctx, name, extentMap, shards[name])
+			if err == nil {
+				continue
+			}
+			if unexamined != nil {
+				unexamined.shards.addAll(ownedShards{name: shards[name]})
+				unexamined.lastError = fmt.Errorf("read an extent map of record=%q: %w", name, err)
+			}
+			clear(shards[name])
 		}
 	}
 }
@@ -257,19 +274,21 @@ func (f *Finder) matchesPartCount(objectName string, parents map[disk.ExtentID]s
 }
 
 // removeReferenced deletes from parents the extents that the local records of the
-// object or of their parents reference, and all of them if a record is unreadable.
-func (f *Finder) removeReferenced(ctx context.Context, objectName string, objectExtentMap local.ExtentMap, parents map[disk.ExtentID]string) {
+// object or of their parents reference. After an error, any of the others may be referenced too.
+func (f *Finder) removeReferenced(ctx context.Context, objectName string, objectExtentMap local.ExtentMap, parents map[disk.ExtentID]string) error {
 	if objectExtentMap.Err != nil {
-		clear(parents)
+		return objectExtentMap.Err
 	}
 	for _, e := range objectExtentMap.Extents {
 		delete(parents, e.ID)
 	}
-	f.removeReferencedByVersions(ctx, objectName, parents)
+	if err := f.removeReferencedByVersions(ctx, objectName, parents); err != nil {
+		return err
+	}
 	partNames := slices.DeleteFunc(slices.Collect(maps.Values(parents)), func(parent string) bool { return parent == objectName })
 	for _, extentMap := range f.ReadExtentMaps(ctx, local.RemoveDuplicates(partNames)) {
 		if extentMap.Err != nil {
-			clear(parents)
+			return extentMap.Err
 		}
 		for _, e := range extentMap.Extents {
 			// A collector that crashed may have left a quarantine, which fails the completion
@@ -279,20 +298,22 @@ func (f *Finder) removeReferenced(ctx context.Context, objectName string, object
 			}
 		}
 	}
+	return nil
 }
 
 // removeReferencedByVersions deletes from parents the extents that the local rows of the object reference.
-func (f *Finder) removeReferencedByVersions(ctx context.Context, objectName string, parents map[disk.ExtentID]string) {
+func (f *Finder) removeReferencedByVersions(ctx context.Context, objectName string, parents map[disk.ExtentID]string) error {
 	for rowNames := range slices.Chunk(f.ListVersionRows(objectName, slices.Collect(maps.Keys(parents))), local.ExtentMapBatchSize) {
 		for _, extentMap := range f.ReadExtentMaps(ctx, rowNames) {
 			if extentMap.Err != nil {
-				clear(parents)
+				return extentMap.Err
 			}
 			for _, e := range extentMap.Extents {
 				delete(parents, e.ID)
 			}
 		}
 	}
+	return nil
 }
 
 func (f *Finder) isQuarantined(id disk.ExtentID) bool {

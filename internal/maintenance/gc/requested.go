@@ -3,6 +3,7 @@ package gc
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"strings"
@@ -19,12 +20,15 @@ const (
 	// other disks, whose scans may be behind. After collectionTimeout and two grace periods, it reports a failure.
 	adoptionDelay     = 30 * time.Second
 	collectionTimeout = 3 * time.Minute
+	// examinationTimeout is how long an unreadable extent map is read again. It outlasts an overwrite and a restart.
+	examinationTimeout = time.Minute
 )
 
 // CollectGarbage scans the local shards whose parents start with one of prefixes, and returns once the
 // unreferenced ones are removed from this disk. It passes the number of scanned shards to addProgress.
 func (f *Finder) CollectGarbage(ctx context.Context, prefixes []string, addProgress func(shardCount int64)) error {
 	unreferenced, unreferencedCount := ownedShards{}, 0
+	unexamined := &unexaminedShards{shards: ownedShards{}}
 	for _, prefix := range prefixes {
 		for start, hasMore := prefix, true; hasMore; hasMore = start != "" && strings.HasPrefix(start, prefix) {
 			step := f.BeginStep(ctx)
@@ -35,14 +39,14 @@ func (f *Finder) CollectGarbage(ctx context.Context, prefixes []string, addProgr
 			page.deleteIf(func(_ disk.ExtentID, parent string) bool { return !strings.HasPrefix(parent, prefix) })
 			addProgress(int64(page.count()))
 			maps.DeleteFunc(page, f.matchesPartCount)
-			f.keepUnreferenced(ctx, page)
+			f.keepUnreferenced(ctx, page, unexamined)
 			step.Throttle()
 			if err := ctx.Err(); err != nil {
 				return err
 			}
 			unreferenced.addAll(page)
-			if unreferencedCount += page.count(); unreferencedCount >= maxAwaitedShards {
-				if err := f.awaitCollection(ctx, unreferenced); err != nil {
+			if unreferencedCount += page.count(); max(unreferencedCount, len(unexamined.shards)) >= maxAwaitedShards {
+				if err := f.awaitDecisions(ctx, unreferenced, unexamined); err != nil {
 					return err
 				}
 				unreferencedCount = 0
@@ -50,11 +54,26 @@ func (f *Finder) CollectGarbage(ctx context.Context, prefixes []string, addProgr
 			start = nextParent
 		}
 	}
-	return f.awaitCollection(ctx, unreferenced)
+	return f.awaitDecisions(ctx, unreferenced, unexamined)
 }
 
-// awaitCollection returns nil once shards is empty, because each of them is removed or referenced.
-func (f *Finder) awaitCollection(ctx context.Context, shards ownedShards) error {
+// awaitDecisions returns nil once unreferenced and unexamined are empty, because each of their shards is removed or referenced.
+func (f *Finder) awaitDecisions(ctx context.Context, unreferenced ownedShards, unexamined *unexaminedShards) error {
+	err := f.awaitCollection(ctx, unreferenced, unexamined)
+	for deadline := time.Now().Add(examinationTimeout); err == nil && len(unexamined.shards) > 0; {
+		if time.Now().After(deadline) || !clock.Sleep(ctx, collectInterval) {
+			return fmt.Errorf("objectCount=%d may have unreferenced extents: %w", len(unexamined.shards), cmp.Or(ctx.Err(), unexamined.lastError))
+		}
+		repeated := unexamined.shards
+		unexamined.shards = ownedShards{}
+		f.keepUnreferenced(ctx, repeated, unexamined)
+		err = f.awaitCollection(ctx, repeated, unexamined)
+	}
+	return err
+}
+
+// awaitCollection returns nil once shards is empty, because each of them is removed, referenced or added to unexamined.
+func (f *Finder) awaitCollection(ctx context.Context, shards ownedShards, unexamined *unexaminedShards) error {
 	f.collector.addCandidates(ctx, f.selectCandidates(ctx, shards))
 	remainingCount, progressTime := shards.count(), time.Now()
 	for remainingCount > 0 {
@@ -62,11 +81,11 @@ func (f *Finder) awaitCollection(ctx context.Context, shards ownedShards) error 
 			return ctx.Err()
 		}
 		shards.deleteIf(func(id disk.ExtentID, _ string) bool {
-			info, _ := f.Store.StatExtent(id)
-			return len(info.Parent) == 0
+			info, err := f.Store.StatExtent(id)
+			return len(info.Parent) == 0 && !errors.Is(err, disk.ErrBusy)
 		})
-		f.keepUnreferenced(ctx, shards)
-		// Both checks delete the shards that they cannot examine.
+		f.keepUnreferenced(ctx, shards, unexamined)
+		// A failed store reports no parent for any shard.
 		if err := cmp.Or(ctx.Err(), f.Store.Err()); err != nil {
 			return err
 		}
