@@ -11,7 +11,7 @@ Status: current.
 - Their throttle is the hook for schedules, so the product needs none. A schedule stops the call before and after each step.
 - A check reads a member, its pack's record, and the member again. It finds a dangling reference at once, where a failed read would need 10 s of virtual time and no overwrite.
 
-Each of the nine mutations was detected within 7 seeds. The rule that a new version never inherits a pack is an assertion of the writer, and has no mutation here.
+Each of the nine mutations was detected within 7 seeds. Directed tests detect two more: a new version inherits no pack, and no pack precedes the finalization.
 
 **Finds.** None in the rules of packs. A pack in the log could [outlast the erasure limit](bugs/deleted-small-object-stays.md). One seed raised a false alarm in the audit of shards:
 a row's slot had left its set and was returning, and a row keeps its revision in a move. The audit now skips such a row.

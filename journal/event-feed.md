@@ -70,6 +70,9 @@ without the webhook had 90,348 acknowledged and 10,708 unanswered writes, a back
 Seed 1 fails if the answer does not wait for the lane, and if an intent becomes an event without a look at the key. It did **not** fail without intents: a crash rarely hits the
 millisecond between a commit and its event. `TestUnansweredWriteHasAnEvent` directs the crash there.
 
+Six mutations in `test/simulation/cmd/mutate/events.go` were each detected in 30 of 30 runs. The tests at first missed an event for a locked version that DeleteObjects had refused beside another version of its key, so that has its own test now.
+A seventh, without the commit of an intent before its write, was detected as often, but by only one of the two cases with a power loss. That probably depends on when the lane polls, so it was not kept.
+
 ## What failed
 
 - All open intents beyond 256 KiB first went to the queue of old ones. One DeleteObjects with long keys then sent 84% of its events twice. Only durable intents do that now.

@@ -167,6 +167,25 @@ func TestRemovalsNameTheNullVersionAndOmitLockedOnes(t *testing.T) {
 	})
 }
 
+// The removals of one key are one write, which applies although it keeps the locked version.
+func TestPartlyRefusedRemovalHasNoEventForTheLockedVersion(t *testing.T) {
+	runWithFixture(t, smallCluster, func(f *fixture) {
+		t := f.t
+		f.requireSuccess(t, http.MethodPut, "/versioned?object-lock", "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled></ObjectLockConfiguration>")
+		removedID := f.requireSuccess(t, http.MethodPut, "/versioned/key", "removed").header.Get("X-Amz-Version-Id")
+		lockedID := f.requireSuccess(t, http.MethodPut, "/versioned/key", "locked").header.Get("X-Amz-Version-Id")
+		f.requireSuccess(t, http.MethodPut, "/versioned/key?legal-hold", "<LegalHold><Status>ON</Status></LegalHold>")
+		f.takeEvents()
+		const entry = "<Object><Key>key</Key><VersionId>%s</VersionId></Object>"
+		answer := f.requireSuccess(t, http.MethodPost, "/versioned?delete", fmt.Sprintf("<Delete>"+entry+entry+"</Delete>", lockedID, removedID))
+		require.Contains(t, string(answer.body), "AccessDenied")
+		f.waitForDelivery()
+		deliveries := f.receiver.listDeliveries()
+		require.Len(t, deliveries, 1)
+		assert.Equal(t, removedID, deliveries[0].S3.Object.VersionID)
+	})
+}
+
 // The reply to the removal of an unversioned object has no outcomes.
 func TestRemovalOfAnUnversionedObjectByItsIDHasItsEventAtOnce(t *testing.T) {
 	runWithFixture(t, smallCluster, func(f *fixture) {

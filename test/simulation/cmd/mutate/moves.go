@@ -8,7 +8,7 @@ import (
 const firstMoveSeed = 1_000_000
 
 func listAllMutations() []mutation {
-	all := slices.Concat(mutations, lateWriteMutations, protectionMutations, credentialMutations, policyMutations, retentionMutations, directedVersionMutations, loadMutations)
+	all := slices.Concat(mutations, lateWriteMutations, protectionMutations, credentialMutations, policyMutations, retentionMutations, directedVersionMutations, eventMutations, loadMutations)
 	for _, m := range moveMutations {
 		m.firstSeed += firstMoveSeed
 		all = append(all, m)

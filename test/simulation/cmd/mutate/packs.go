@@ -42,6 +42,16 @@ var packMutations = []mutation{
 		original: "t.ReadMember(ctx, member)", replacement: "t.ReadMember(ctx, codec.PackMember{ObjectName: member.ObjectName})", violations: "packs",
 	},
 	{
+		// Without KeepModTime, the writer's assertion would end the process before the test reports a failure.
+		name: "no-pack-in-new-versions", directory: "object/reference", function: "commitUnpacked",
+		replacement: "return func() (err error) { target.KeepModTime = true; stored.ModTime, err = w.WriteObject(ctx, target, stored, nil); return err }()",
+		test:        "object/pack:TestCopyOntoAPackedSourceGetsItsOwnExtent",
+	},
+	{
+		name: "finalization-before-packs", directory: "object/pack", function: "CheckFormatVersion",
+		replacement: "return nil", test: "object/pack:TestNoPackIsWrittenBeforeTheUpgradeIsFinalized",
+	},
+	{
 		name: "erasure-of-packs", directory: "maintenance/pack", function: "CompactNow", replacement: "return nil", violations: "erasure",
 	},
 	{
