@@ -54,4 +54,17 @@ The runs alternated with MinIO RELEASE.2025-01-20, which had 15 samples instead 
 
 Skerry's slowest run was at most 12% above these medians. An extension first reads the version's row, which the hold then finds in the head. The removal is faster in the first column, probably for the same reason.
 
-kopia was not tried, because neither Debian nor conda-forge has it.
+## kopia
+
+Neither Debian nor conda-forge has it, so version 0.21.1 was built from its Go module. A script ran it once at `11e8f062`, over HTTP, on four servers, with a `read-write` key for one bucket. CI does not run it.
+
+| Step | Result |
+|---|---|
+| `repository create --retention-mode COMPLIANCE --retention-period 3d`, and `repository validate-provider` | Both succeed. |
+| Two snapshots, the second of 1,484 files and 195 MB | 19 blobs are locked. kopia does not lock its logs, sessions and maintenance schedule. |
+| `maintenance run --full` with `--extend-object-locks` | All 19 have a later date. |
+| The root key, with the bypass header, clears the retention of each version and removes it | 403 for both on all 19. The 299 other versions are removed. |
+| The root key overwrites every key, and runs `aws s3 rb --force` | The bucket stays, and kopia finds no repository. |
+| `repository connect --point-in-time`, with one server killed | Both snapshots are listed, `snapshot verify` reads every file, and the restored tree equals the original. |
+
+No retention ended during the run, so the removal of expired blobs was not tried.
