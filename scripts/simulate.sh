@@ -14,7 +14,8 @@
 #   SCHEDULE          directed schedule that every seed runs (a random one or none)
 set -euo pipefail
 
-export SEED_TIMEOUT_SECONDS=600
+# The limit in real time is only for a process that hangs without using the processor.
+export MAX_SEED_CPU_SECONDS=600 SEED_TIMEOUT_SECONDS=3600
 # A mutation is tried with every 20th seed, and so with one geometry.
 export MUTATION_SEED_STEP=20 MAX_MUTATION_SEED_COUNT=4000
 # A search also ends after this many other failures, such as panics, which may precede the expected violation in every seed.
@@ -54,17 +55,20 @@ build_simulation() {
   CGO_ENABLED=0 run_go_test_with_overlay -c -tags runtimeoverlay -o "$OUTPUT_DIRECTORY/simulation.test" ./test/simulation
 }
 
-# The garbage collector is not deterministic, so it runs only at the memory limit.
+# Arguments: flags of the test binary. The overlay makes SIGXCPU print the stacks, as SIGQUIT does.
+run_simulation_binary() (
+  ulimit -S -t "$MAX_SEED_CPU_SECONDS"
+  GOMAXPROCS=1 GOGC=off GOMEMLIMIT=4GiB GODEBUG=asyncpreemptoff=1 timeout --signal=QUIT "$SEED_TIMEOUT_SECONDS" "$OUTPUT_DIRECTORY/simulation.test" "$@"
+)
+
 # Arguments: seed, path of the log and the trace without their extensions.
 execute_seed() {
-  GOMAXPROCS=1 GOGC=off GOMEMLIMIT=4GiB GODEBUG=asyncpreemptoff=1 timeout --signal=QUIT "$SEED_TIMEOUT_SECONDS" \
-    "$OUTPUT_DIRECTORY/simulation.test" -test.v -test.run='^TestSimulation$' -seed="$1" -seeds=1 -schedule="${SCHEDULE:-}" \
-    -trace-file="$2.trace" >"$2.log" 2>&1
+  run_simulation_binary -test.v -test.run='^TestSimulation$' -seed="$1" -seeds=1 -schedule="${SCHEDULE:-}" -trace-file="$2.trace" >"$2.log" 2>&1
 }
 
 # Arguments: those of execute_seed.
 describe_failure() {
-  echo "seed=$1 $(grep -m 1 -oE '(VIOLATION|panic:|fatal error:|SIGQUIT).*' "$2.log")"
+  echo "seed=$1 $(grep -m 1 -oE '(VIOLATION|panic:|fatal error:|SIGQUIT|SIGXCPU).*' "$2.log")"
 }
 
 # Prints the summary of a seed that passes, and reports one that fails on stderr.
@@ -81,7 +85,7 @@ check_seed() {
 # Arguments: seed count, first seed, name of the results file.
 run_seeds() {
   local results=$OUTPUT_DIRECTORY/$3
-  export -f execute_seed describe_failure check_seed
+  export -f run_simulation_binary execute_seed describe_failure check_seed
   seq "$2" $(($2 + $1 - 1)) | xargs -P "$JOBS" -I {} bash -c 'check_seed {}' >"$results"
   awk '{ for (i = 5; i <= NF; i++) { split($i, pair, "="); totals[pair[1]] += pair[2] } }
     END { for (name in totals) printf "%12d %s\n", totals[name], name }' "$results" | sort -k 2
@@ -123,7 +127,7 @@ list_searches() {
 # Arguments: rows of the table of mutations.
 check_mutations_by_seeds() {
   build_simulation "${@%% *}"
-  export -f execute_seed describe_failure search_violation
+  export -f run_simulation_binary execute_seed describe_failure search_violation
   list_searches "$@" | xargs -P "$JOBS" -L 1 bash -c 'search_violation "$@"' _
 }
 
@@ -206,6 +210,7 @@ mutate)
   check_mutations "${@:2}"
   ;;
 verify)
+  run_simulation_binary -test.run='^TestRuntime'
   run_seeds "${2:-100}" "${3:-0}" results >/dev/null
   run_seeds "${2:-100}" "${3:-0}" repeated-results >/dev/null
   diff <(cut -d ' ' -f 2-4 "$OUTPUT_DIRECTORY/results" | sort) <(cut -d ' ' -f 2-4 "$OUTPUT_DIRECTORY/repeated-results" | sort)

@@ -3,24 +3,66 @@
 
 package runtime
 
+import "unsafe"
+
 var simulation struct {
-	isActive         bool
+	isActive bool
+	// hasEnded enables everything that follows real time or the size of the heap: time slicing, the handoff
+	// of a processor in a system call, the scavenger and automatic garbage collection. They are off from the
+	// start of the process, because another thread applies its decision an arbitrary time after reading this.
+	hasEnded         bool
 	randomState      uint64
 	preemptionPeriod uint64
+	// weakReferents keeps the targets of weak pointers alive, so that no cache loses entries in a collection.
+	weakReferents []unsafe.Pointer
 }
 
 // StartSimulation makes seed determine goroutine order, select, timer ties, map
-// order and math/rand within synctest bubbles, and disables time slicing. On average
-// one in preemptionPeriod mutex acquisitions is delayed; 0 delays none.
+// order and math/rand within synctest bubbles. On average one in
+// preemptionPeriod mutex acquisitions is delayed; 0 delays none.
 func StartSimulation(seed, preemptionPeriod uint64) {
-	simulation.isActive, simulation.randomState, simulation.preemptionPeriod = true, seed, preemptionPeriod
-	// Let other goroutines block, and consume a pending preemption request.
-	timeSleep(1e6)
-	getg().m.p.ptr().schedtick = 0
+	simulation.isActive, simulation.hasEnded = true, false
+	simulation.randomState, simulation.preemptionPeriod = seed, preemptionPeriod
+	drainRunQueues(0)
 }
 
-// StopSimulation restores the ordinary scheduler.
-func StopSimulation() { simulation.isActive = false }
+// StopSimulation restores the ordinary scheduler and garbage collector.
+func StopSimulation() {
+	simulation.isActive, simulation.hasEnded, simulation.weakReferents = false, true, nil
+}
+
+// drainRunQueues yields until all other goroutines have blocked, and then sets
+// the scheduler's tick count, which determines when it reads the global run queue.
+func drainRunQueues(tickCount uint32) {
+	for isDrained := false; !isDrained; {
+		// At a multiple of 61, the caller would resume before the finalizers' goroutine is woken.
+		getg().m.p.ptr().schedtick = 1
+		Gosched()
+		isDrained = runqempty(getg().m.p.ptr()) && sched.runq.empty()
+	}
+	getg().m.p.ptr().schedtick = tickCount
+}
+
+// collectGarbageIfDue is called by the root of a bubble whose goroutines are all blocked. The size of the
+// heap varies between runs, so the collection must have no effect that these goroutines can observe.
+func collectGarbageIfDue() {
+	maxHeapBytes := max(uint64(gcController.memoryLimit.Load())/4*3, 2*gcController.heapMarked)
+	if !simulation.isActive || gcController.heapLive.Load() < maxHeapBytes {
+		return
+	}
+	gp := getg()
+	bubble, tickCount := gp.bubble, gp.m.p.ptr().schedtick
+	gp.bubble = nil
+	GC()
+	drainRunQueues(tickCount)
+	gp.bubble = bubble
+}
+
+func retainWeakReferent(referent unsafe.Pointer) {
+	if !simulation.hasEnded {
+		simulation.weakReferents = append(simulation.weakReferents, referent)
+	}
+}
 
 //go:nosplit
 func isSimulated() bool { return simulation.isActive && getg().bubble != nil }
