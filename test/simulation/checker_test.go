@@ -1,11 +1,15 @@
 package simulation
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/anishathalye/porcupine"
 	"github.com/stretchr/testify/assert"
+
+	"skerry/test/history/boundedsearch"
 )
 
 // newOperation returns an operation that runs between two times, in seconds.
@@ -148,4 +152,45 @@ func TestCheckerRequiresFinalityOnAnOpenConnection(t *testing.T) {
 	write.ending = leftOpen
 	actual := classifyHistory(write, newOperation(readObject, absent, succeeded, 116, 117), newOperation(readObject, "a", succeeded, 200, 201))
 	assert.Equal(t, "finality", actual)
+}
+
+func TestCheckerOrdersALongWriteWithoutAnExponentialSearch(t *testing.T) {
+	for _, result := range []outcome{succeeded, unknown} {
+		var h history
+		// A search that applies the long write first fails only at the last read, and then tries all 2^40 subsets of the others.
+		for _, op := range slices.Concat(
+			[]operation{newOperation(writeObject, "a", result, 0, 6), newOperation(writeObject, "b", succeeded, 1, 2)},
+			slices.Repeat([]operation{newOperation(readObject, "b", succeeded, 3, 4)}, 40),
+			[]operation{newOperation(readObject, "a", succeeded, 7, 8)},
+		) {
+			h.addOperation(op)
+		}
+		actual := boundedsearch.CheckOperations(newModel(0, withFinality), convertOperations(h.listConstraints(0)), 10_000)
+		assert.Equal(t, porcupine.Ok, actual, "outcome=%s", result)
+	}
+}
+
+func TestCheckerClassifiesHistoriesWithALongWrite(t *testing.T) {
+	read := func(etag string, call, response int64) operation {
+		return newOperation(readObject, etag, succeeded, call, response)
+	}
+	overwrite, readOfOtherKey := newOperation(writeObject, "b", succeeded, 3, 4), read(absent, 6, 7)
+	readOfOtherKey.key.index = 1
+	// "a" is written between 2 s and 12 s.
+	for name, test := range map[string]struct {
+		expectedViolation string
+		operations        []operation
+	}{
+		"applies after a newer write":          {"", []operation{overwrite, read("b", 5, 6), read("a", 7, 8)}},
+		"applies before a newer write":         {"", []operation{read("a", 2, 3), overwrite, read("b", 13, 14)}},
+		"long read sees it before that write":  {"", []operation{read("a", 2, 9), overwrite, read("b", 13, 14)}},
+		"another key is absent":                {"", []operation{read("a", 3, 4), readOfOtherKey, read("a", 8, 9)}},
+		"is read before its call":              {"linearizability", []operation{read("a", 0, 1), overwrite}},
+		"is read before and after a newer one": {"linearizability", []operation{read("a", 1, 2), overwrite, read("a", 7, 8)}},
+		"is lost after a read":                 {"linearizability", []operation{overwrite, read("a", 5, 6), read("b", 7, 8)}},
+		"applies after its response":           {"linearizability", []operation{overwrite, read("b", 13, 14), read("a", 15, 16)}},
+	} {
+		actual := classifyHistory(append(test.operations, newOperation(writeObject, "a", succeeded, 2, 12))...)
+		assert.Equal(t, test.expectedViolation, actual, name)
+	}
 }

@@ -10,10 +10,13 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
+
+	"skerry/test/history/boundedsearch"
 )
 
 const (
-	checkerTimeout = 2 * time.Minute
+	// maxCheckerStepCount steps take about 2 CPU minutes.
+	maxCheckerStepCount = 170_000_000
 
 	// keysPerGroup keys share a common prefix, and are checked as one object.
 	keysPerGroup = 2
@@ -138,7 +141,7 @@ func (h *history) addOperation(op operation) {
 	h.operations[op.key.group] = append(h.operations[op.key.group], op)
 }
 
-// checkConsistency returns one violation per group whose history Porcupine does not accept in time.
+// checkConsistency returns one violation per group whose history Porcupine does not accept within maxCheckerStepCount.
 func (h *history) checkConsistency() (violations []string) {
 	for _, group := range slices.Sorted(maps.Keys(h.operations)) {
 		constraints := h.listConstraints(group)
@@ -157,13 +160,13 @@ func (h *history) checkConsistency() (violations []string) {
 // findViolation returns "" if Porcupine accepts constraints.
 func findViolation(group int, constraints []operation) string {
 	events := convertOperations(constraints)
-	switch porcupine.CheckOperationsTimeout(newModel(group, withFinality), events, checkerTimeout) {
+	switch boundedsearch.CheckOperations(newModel(group, withFinality), events, maxCheckerStepCount) {
 	case porcupine.Ok:
 		return ""
 	case porcupine.Illegal:
 		return describeIllegalHistory(group, events)
 	default:
-		return fmt.Sprintf("checker: group=%d is unverified after timeout=%v", group, checkerTimeout)
+		return fmt.Sprintf("checker: group=%d is unverified after stepCount=%d", group, maxCheckerStepCount)
 	}
 }
 
@@ -203,7 +206,7 @@ func (h *history) listConstraints(group int) (constraints []operation) {
 // describeIllegalHistory tells a late write, which is linearizable, from other violations.
 func describeIllegalHistory(group int, events []porcupine.Operation) string {
 	isLegal := func(level strictness) bool {
-		return porcupine.CheckOperationsTimeout(newModel(group, level), events, checkerTimeout) == porcupine.Ok
+		return boundedsearch.CheckOperations(newModel(group, level), events, maxCheckerStepCount) == porcupine.Ok
 	}
 	switch {
 	case isLegal(withReorderingLimit):
@@ -269,9 +272,8 @@ func findLatestPredecessorCall(operations []operation, write operation) (latestC
 }
 
 // findUnexplained returns the first operation to end that is not in the longest partial linearization.
-func findUnexplained(model porcupine.Model, events []porcupine.Operation) any {
-	_, info := porcupine.CheckOperationsVerbose(model, events, checkerTimeout)
-	longest := slices.MaxFunc(append(info.PartialLinearizations()[0], nil), func(a, b []int) int { return len(a) - len(b) })
+func findUnexplained(model porcupine.NondeterministicModel, events []porcupine.Operation) any {
+	longest := boundedsearch.FindLongestLinearization(model, events, maxCheckerStepCount)
 	first := porcupine.Operation{Return: math.MaxInt64}
 	for index, event := range events {
 		if event.Return < first.Return && !slices.Contains(longest, index) {

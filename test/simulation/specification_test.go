@@ -34,8 +34,8 @@ type groupState struct {
 	pending []*operation
 }
 
-func newModel(group int, level strictness) porcupine.Model {
-	model := porcupine.NondeterministicModel{
+func newModel(group int, level strictness) porcupine.NondeterministicModel {
+	return porcupine.NondeterministicModel{
 		Init: func() []any {
 			return []any{groupState{hasBucket: group != temporaryGroup, level: level}}
 		},
@@ -45,7 +45,6 @@ func newModel(group int, level strictness) porcupine.Model {
 			return a.hasSameContents(b) && slices.Equal(a.pending, b.pending)
 		},
 	}
-	return model.ToModel()
 }
 
 func (s groupState) hasSameContents(other groupState) bool {

@@ -8,9 +8,12 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
+
+	"skerry/test/history/boundedsearch"
 )
 
-const lockSearchTimeout = time.Minute
+// maxLockStepCount steps take at most about a CPU minute.
+const maxLockStepCount = 85_000_000
 
 // DefaultRetention is a bucket's rule for new versions. The zero value is none.
 type DefaultRetention struct {
@@ -164,13 +167,13 @@ func (b BucketLock) checkVersion(id string, initial []lockState, selected []*Ope
 			fmt.Fprintf(&text, "\n   %v", op)
 		}
 	}
-	switch porcupine.CheckOperationsTimeout(model.ToModel(), events, lockSearchTimeout) {
+	switch boundedsearch.CheckOperations(model, events, maxLockStepCount) {
 	case porcupine.Ok:
 		return nil
 	case porcupine.Illegal:
 		return fmt.Errorf("locks: no order explains the protection of id=%q, which began as one of %+v%s", id, initial, text.String())
 	default:
-		return fmt.Errorf("%w: the protection of id=%q after timeout=%v", errSearchLimit, id, lockSearchTimeout)
+		return fmt.Errorf("%w: the protection of id=%q after stepCount=%d", errSearchLimit, id, maxLockStepCount)
 	}
 }
 
