@@ -58,9 +58,11 @@ func TestPackedMediumObjects(t *testing.T) {
 				m.waitForPacking()
 				rawRatio, seekCount := m.measureState("packed", smallKeys)
 				assert.LessOrEqual(t, rawRatio, 1.45)
-				if sizesKiB[0] <= 2048 { // Fewer larger objects than a full pack has are concatenated.
-					assert.LessOrEqual(t, seekCount, 1.3)
+				maxSeekCount := 1.3
+				if sizesKiB[0] > 2048 { // A pack that is not full concatenates its members, so about half of these span two disks.
+					maxSeekCount = 1.8
 				}
+				assert.LessOrEqual(t, seekCount, maxSeekCount)
 				// The first round leaves the dead bytes below their limit, and the second exceeds it.
 				for _, changedRatio := range []float64{0.08, 0.3} {
 					m.changeObjects(random, changedRatio, drawSize)
