@@ -197,6 +197,7 @@ To learn the design, start with [majority locks](locks-not-consensus.md), [the r
 ## Measurements
 
 - [The main job: the final measurement](final-main-job.md). Alternating runs against commit 8726206.
+- [Large transfers and other loads: the final measurement](final-transfers.md). Alternating runs against MinIO, and the obstacle to each missed target.
 - [The main job at full size](full-size-run.md). Where the time goes with 50 million records on each disk.
 - [What 48 machines wait for](waits-on-48-machines.md). Why the cluster saturates with idle cores.
 - [Latency and faults on separate machines](separate-machines.md). The first runs on 16 and 48 machines.
@@ -207,6 +208,7 @@ To learn the design, start with [majority locks](locks-not-consensus.md), [the r
 - [The load generator's CPU cost and checks](bench-generator.md). The generator shares the servers' cores.
 - [MinIO on one host](bench-minio.md). The figures for comparison.
 - [One host: against the baseline 80797c9, and attempts on large transfers](one-host-results.md). The first ratios to the baseline. *Superseded.*
+- [Measurements up to release 071869f](second-format-results.md). The figures that were published until then, with their goals. *Superseded.*
 - [Measurements of the first storage format](first-format-results.md). The figures published with commit 586ee3e. *Superseded.*
 - [Baseline](baseline.md). Commit 80797c9. *Superseded.*
 

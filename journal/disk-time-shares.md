@@ -16,7 +16,7 @@ now took 37 ms together, so a backlog of reads got little more than half of the 
 | Virtual cluster | `test/transfer`, with an object cache of 1 MiB, so that ranges need no other read | 30 virtual seconds |
 | Emulator | `test/harddisk` on an idle host without encryption. A temporary build changed one parameter between windows | 20 s |
 
-Each figure is one run unless several are given. [Performance](../docs/performance.md#hard-disks) has the final runs.
+Each figure is one run unless several are given. [The published table](second-format-results.md#hard-disks) has the final runs.
 
 ## The policy, in the set model
 

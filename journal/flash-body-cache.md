@@ -120,3 +120,13 @@ The medians and ranges of all warm windows, for a server of 12 disks that has th
 
 I had expected the cache to dominate. The log does: each commit writes at least one block, so about 0.7 MB/s of entries at 1x become 2.7.
 **This is a lower bound.** All seeded rows are in the index's last level, and six minutes of writes cause no compaction into it. One window at 2x is omitted, in which we copied files.
+
+## Warming up
+
+These shares of small GETs still need a seek, calculated for 10 billion objects with the popularity of `pipeline` and 820 GB of cache.
+
+| Requests/s | After 1 hour | After 1 day | Once full | Full after | Written to the cache, GB a day |
+|--:|--:|--:|--:|--:|--:|
+| 40,000 | 39% | 22% | 14% | 7 days | 100 |
+| 80,000 | 35% | 19% | 14% | 4 days | 190 |
+| 120,000 | 33% | 17% | 14% | 2.5 days | 290 |

@@ -147,7 +147,7 @@ Skipping the layout when a disk has as many shards as the object has parts was r
 
 ## Runs of dc9e6e3
 
-[Performance](../docs/performance.md#hard-disks) lists every run. The machine was otherwise idle, but its virtual CPUs waited for their host for 4% to 57% as long as they ran.
+[The published table](second-format-results.md#hard-disks) lists every run. The machine was otherwise idle, but its virtual CPUs waited for their host for 4% to 57% as long as they ran.
 
 - One of seven faults with the default pacing and no flash collapsed, with 41% late timers and a HEAD p99 of 356 ms. The other six had 69 to 95 ms. The run left no trace, so a cause in the product is not ruled out.
   With the host's cores shared with other tests, an earlier fault had 295 ms at 41 MB/s and no failure.

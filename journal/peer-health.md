@@ -43,5 +43,5 @@ Our first test missed the TLS failure, because Go's client silently repeats a re
 Costs: a stall of more than about 1.1 s now aborts that server's running downloads, which used to wait. A caught write gets 502 only as
 the first request of its connection. On a reused one, HAProxy closes the connection instead, which SDKs retry too.
 
-[Performance](../docs/performance.md#a-stalled-server-behind-haproxy) has three runs under load. In one, three overwrites took 5.1 s. A healthy gateway refused one of
+[The published table](second-format-results.md#a-stalled-server-behind-haproxy) has three runs under load. In one, three overwrites took 5.1 s. A healthy gateway refused one of
 them as late, 66 ms after another had closed its silent connection to the paused server. So some write probably waits for that disconnection instead of the stall. We have not found where.

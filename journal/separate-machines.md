@@ -194,7 +194,7 @@ resolution and 26 ms for the retry. Some resolutions lose another 55 ms at a sec
 
 ## Alternating runs at dc9e6e3
 
-`docs/performance.md` has the tables. The resume and the unwritable time met their goals in all three runs, although no change aimed at them.
+[Another entry](second-format-results.md#48-machines) has the tables. The resume and the unwritable time met their goals in all three runs, although no change aimed at them.
 The worst p99 in the fault was 121 ms beside a model of 108, after 94 to 100 beside 107 at 5e9fed6. We did not run both commits on the same machines,
 so a regression is not excluded. The same holds for the 532 ms beside uploads, whose earlier 193 ms also came from another command.
 

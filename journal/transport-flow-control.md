@@ -78,7 +78,7 @@ but without it the result was 59 against 48 (single runs). With also the rate of
 
 ## Whole transfers
 
-[Performance](../docs/performance.md#large-transfers-on-16-machines) has the results. In one server's profile during PUTs, peer TLS and sockets took 35% of the CPU time, disk
+[The published table](second-format-results.md#large-transfers-on-16-machines) has the results. In one server's profile during PUTs, peer TLS and sockets took 35% of the CPU time, disk
 writes with their encryption 33%, and MD5 13%. The tunnel used about as much again as the server. A quarter of the CPU time was idle, and the rate followed the worst
 machine: 1,882, 1,636 and 1,274 MiB/s when it lost 0.4, 1.3 and 1.9 cores. Those runs re-encoded 0, 0 and 3 extents, and repaired 1.1 to 1.9 GB of shards.
 
