@@ -11,6 +11,7 @@ import (
 	"skerry/internal/base/lru"
 	"skerry/internal/base/stall"
 	"skerry/internal/base/wire"
+	"skerry/internal/base/worker"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format"
 	"skerry/internal/format/rpc"
@@ -96,17 +97,19 @@ func (r *Refusals) RefuseUnlessRetry(ctx context.Context, request *Request, now 
 	if lag.Abs() <= lagTolerance {
 		return record.ErrTooLate
 	}
-	request.decision.Do(func() {
+	request.decision.CompareAndSwap(nil, new(worker.Once(func() error {
 		if !r.recordAttempt(ctx, request, xxh3.HashStringSeed(content, request.signature.Fingerprint)) {
 			request.refusal.Store(&LagError{Lag: lag})
-			return
+			return nil
 		}
 		// Some clients do not sign again, so two of their abandoned attempts can look like a retry.
 		if WaitForDisconnection(ctx) == nil {
 			request.isRetry.Store(true)
 			r.recordSkewedClient(request.signature.Client, lag)
 		}
-	})
+		return nil
+	})))
+	_ = (*request.decision.Load())() // The result is in request.
 	if err := ctx.Err(); err != nil {
 		return err
 	}

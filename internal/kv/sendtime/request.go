@@ -9,7 +9,6 @@ package sendtime
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,7 +53,7 @@ type Request struct {
 	ageAtHeader time.Duration
 
 	// One decision of Refusals covers all keys of the request.
-	decision sync.Once
+	decision atomic.Pointer[func() error]
 	isRetry  atomic.Bool
 	refusal  atomic.Pointer[LagError]
 }
