@@ -15,26 +15,27 @@ import (
 )
 
 func TestAuditLogHasRunningDownloadsAndTheKeysOfSkewedRequests(t *testing.T) {
-	t.Parallel()
-	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
-	outputs, err := audit.OpenFiles(directory, "server", 128<<20, logger)
-	require.NoError(t, err)
-	log := audit.NewLog(audit.Options{Outputs: outputs, Logger: logger})
-	t.Cleanup(log.Close)
-	waitForLine := func(fileName, pattern string) {
-		require.EventuallyWithT(t, func(attempt *assert.CollectT) {
-			lines, _ := os.ReadFile(filepath.Join(directory, fileName))
-			assert.Regexp(attempt, pattern, string(lines))
-		}, waitTimeout, pollInterval)
-	}
-	f, accessKeyID := newFixture(t, s3api.Options{Audit: log}).createWriter()
-	f.putObject("large", generateData(8<<20))
-	download := f.sendPartially(f.buildRequest("GET /bucket/large", ""), 0)
-	waitForLine("server.jsonl", accessKeyID+`.*"DownloadRunning".*"large"`)
-	require.NoError(t, download.Close())
-	waitForLine("server.jsonl", `"GetObject"`)
+	runInVirtualTime(t, func(t *testing.T) {
+		directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
+		outputs, err := audit.OpenFiles(directory, "server", 128<<20, logger)
+		require.NoError(t, err)
+		log := audit.NewLog(audit.Options{Outputs: outputs, Logger: logger})
+		t.Cleanup(log.Close)
+		waitForLine := func(fileName, pattern string) {
+			require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+				lines, _ := os.ReadFile(filepath.Join(directory, fileName))
+				assert.Regexp(attempt, pattern, string(lines))
+			}, waitTimeout, pollInterval)
+		}
+		f, accessKeyID := newFixture(t, s3api.Options{Audit: log}).createWriter()
+		f.putObject("large", generateData(8<<20))
+		download := f.sendPartially(f.buildRequest("GET /bucket/large", ""), 0)
+		waitForLine("server.jsonl", accessKeyID+`.*"DownloadRunning".*"large"`)
+		require.NoError(t, download.Close())
+		waitForLine("server.jsonl", `"GetObject"`)
 
-	f.clockSkew = time.Hour
-	f.sendRequest("GET /bucket/large", "").expectStatus("403 RequestTimeTooSkewed")
-	waitForLine("server.unauthenticated.jsonl", accessKeyID)
+		f.clockSkew = time.Hour
+		f.sendRequest("GET /bucket/large", "").expectStatus("403 RequestTimeTooSkewed")
+		waitForLine("server.unauthenticated.jsonl", accessKeyID)
+	})
 }

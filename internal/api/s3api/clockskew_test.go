@@ -13,11 +13,12 @@ import (
 func runWithSkewedClocks(t *testing.T, test func(t *testing.T, f, skewed *fixture)) {
 	for _, skew := range []time.Duration{-14 * time.Minute, 14 * time.Minute} {
 		t.Run(skew.String(), func(t *testing.T) {
-			t.Parallel()
-			f := newFixture(t, s3api.Options{})
-			skewed := *f
-			skewed.clockSkew = skew
-			test(t, f, &skewed)
+			runInVirtualTime(t, func(t *testing.T) {
+				f := newFixture(t, s3api.Options{})
+				skewed := *f
+				skewed.clockSkew = skew
+				test(t, f, &skewed)
+			})
 		})
 	}
 }

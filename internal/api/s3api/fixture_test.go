@@ -21,7 +21,18 @@ import (
 	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testhttp"
 	"skerry/internal/testutil/testnode"
+	"skerry/internal/testutil/virtualtime"
 )
+
+// runInVirtualTime runs a test that uses a fixture. In real time, a stall of 2 s makes the cluster refuse writes.
+func runInVirtualTime(t *testing.T, test func(*testing.T)) {
+	t.Helper()
+	virtualtime.Test(t, func(t *testing.T) {
+		// A bubble starts at midnight of 2000-01-01, where recent dates are in the future and rounding changes no time.
+		time.Sleep(time.Until(time.Date(2026, time.June, 15, 12, 34, 56, 654_321_000, time.UTC)))
+		test(t)
+	})
+}
 
 // fixture is an S3 server on an in-process cluster that has the empty bucket "bucket".
 type fixture struct {
@@ -29,6 +40,7 @@ type fixture struct {
 	cluster *testnode.Cluster
 	handler *s3api.Handler
 	address string
+	dial    testhttp.DialFunc
 	client  *http.Client
 	signer  *sigv4.Signer // nil sends unsigned requests
 	// clockSkew is how far the clock with which the client signs is ahead.
@@ -46,11 +58,16 @@ func newFixtureOn(t testing.TB, cluster *testnode.Cluster, options s3api.Options
 	options.Configurations = cluster.Nodes[0].Configurations
 	options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	f := &fixture{t: t, cluster: cluster, handler: s3api.NewHandler(options)}
-	f.address = testhttp.StartServer(t, httpserver.Options{Handler: f.handler, Stalls: cluster.Nodes[0].Transport.Clock().Stalls()})
-	f.client = &http.Client{Transport: &http.Transport{DisableCompression: true}}
+	f.startServer(httpserver.Options{Handler: f.handler})
+	f.client = &http.Client{Transport: &http.Transport{DialContext: f.dial, DisableCompression: true}}
 	f = f.withKey(access.ReadWrite)
 	f.sendRequest("PUT /bucket", "").expectStatus("200")
 	return f
+}
+
+func (f *fixture) startServer(options httpserver.Options) {
+	options.Stalls = f.cluster.Nodes[0].Transport.Clock().Stalls()
+	f.address, f.dial = testhttp.StartServerInMemory(f.t, options)
 }
 
 // withKey returns a copy of f that signs with a new access key.
@@ -114,18 +131,16 @@ func (f *fixture) putObject(escapedKey, body string, headers ...string) string {
 func (f *fixture) sendPartially(r *http.Request, omittedBytes int) net.Conn {
 	var encoded strings.Builder
 	require.NoError(f.t, r.Write(&encoded))
-	conn := dialServer(f.t, f.address)
+	conn := f.dialServer()
 	_, err := io.WriteString(conn, encoded.String()[:encoded.Len()-omittedBytes])
 	require.NoError(f.t, err)
 	return conn
 }
 
-func dialServer(t testing.TB, address string) net.Conn {
-	conn, err := net.Dial("tcp", address)
-	require.NoError(t, err)
-	t.Cleanup(func() { conn.Close() })
-	// The kernel may grow an automatic buffer to 32 MiB, so a client that stops reading would not block the server.
-	require.NoError(t, conn.(*net.TCPConn).SetReadBuffer(1<<20))
+func (f *fixture) dialServer() net.Conn {
+	conn, err := f.dial(f.t.Context(), "tcp", f.address)
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { conn.Close() })
 	return conn
 }
 

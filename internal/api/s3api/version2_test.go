@@ -32,33 +32,36 @@ func (f *fixture) presignMethodInVersion2(method, resource string) string {
 }
 
 func TestVersion2IsRefusedWhereUnsignedParametersSelectData(t *testing.T) {
-	f := newFixture(t, s3api.Options{})
-	f.putObject("private/patient", "data")
-	uploadTarget := "/bucket/parts?uploadId=" + f.sendRequest("POST /bucket/parts?uploads", "").findText("UploadId")
-	browser := f.withSigner(nil)
-	browser.sendRequest("GET /bucket/private/patient?"+f.presignVersion2("/bucket/private/patient"), "").expectBody("data")
-	browser.sendRequest("GET "+uploadTarget+"&max-parts=1&"+f.presignVersion2(uploadTarget), "").expectStatus("200")
-	for target, signedResource := range map[string]string{
-		"/?":                                   "/",
-		"/bucket?":                             "/bucket/",
-		"/bucket?list-type=2&prefix=private/&": "/bucket/",
-		"/bucket?versions&":                    "/bucket/?versions",
-		"/bucket?uploads&":                     "/bucket/?uploads",
-	} {
-		browser.sendRequest("GET "+target+f.presignVersion2(signedResource), "").expectStatus("400 InvalidRequest")
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t, s3api.Options{})
+		f.putObject("private/patient", "data")
+		uploadTarget := "/bucket/parts?uploadId=" + f.sendRequest("POST /bucket/parts?uploads", "").findText("UploadId")
+		browser := f.withSigner(nil)
+		browser.sendRequest("GET /bucket/private/patient?"+f.presignVersion2("/bucket/private/patient"), "").expectBody("data")
+		browser.sendRequest("GET "+uploadTarget+"&max-parts=1&"+f.presignVersion2(uploadTarget), "").expectStatus("200")
+		for target, signedResource := range map[string]string{
+			"/?":                                   "/",
+			"/bucket?":                             "/bucket/",
+			"/bucket?list-type=2&prefix=private/&": "/bucket/",
+			"/bucket?versions&":                    "/bucket/?versions",
+			"/bucket?uploads&":                     "/bucket/?uploads",
+		} {
+			browser.sendRequest("GET "+target+f.presignVersion2(signedResource), "").expectStatus("400 InvalidRequest")
+		}
 
-	response := httptest.NewRecorder()
-	query := httptest.NewRequest(http.MethodGet, "/-/admin/locate?bucket=bucket&key=private/patient&"+f.presignVersion2("/-/admin/locate"), nil)
-	f.cluster.Nodes[0].NewHTTPHandler(f.cluster.Config, slog.New(slog.DiscardHandler)).ServeHTTP(response, query)
-	assert.Equal(t, http.StatusUnauthorized, response.Code)
+		response := httptest.NewRecorder()
+		query := httptest.NewRequest(http.MethodGet, "/-/admin/locate?bucket=bucket&key=private/patient&"+f.presignVersion2("/-/admin/locate"), nil)
+		f.cluster.Nodes[0].NewHTTPHandler(f.cluster.Config, slog.New(slog.DiscardHandler)).ServeHTTP(response, query)
+		assert.Equal(t, http.StatusUnauthorized, response.Code)
+	})
 }
 
 func TestVersion2UploadURLChangesNoObjectLock(t *testing.T) {
-	t.Parallel()
-	f := newLockedFixture(t, s3api.Options{})
-	browser, signature := f.withSigner(nil), f.presignMethodInVersion2(http.MethodPut, "/bucket/old")
-	browser.sendRequest("PUT /bucket/old?"+signature, "data").expectStatus("200")
-	browser.sendRequest("PUT /bucket/old?legal-hold&"+signature, formatLegalHold("OFF")).expectStatus("400 InvalidRequest")
-	browser.sendRequest("PUT /bucket/old?retention&"+signature, formatRetention("COMPLIANCE", laterDate)).expectStatus("400 InvalidRequest")
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newLockedFixture(t, s3api.Options{})
+		browser, signature := f.withSigner(nil), f.presignMethodInVersion2(http.MethodPut, "/bucket/old")
+		browser.sendRequest("PUT /bucket/old?"+signature, "data").expectStatus("200")
+		browser.sendRequest("PUT /bucket/old?legal-hold&"+signature, formatLegalHold("OFF")).expectStatus("400 InvalidRequest")
+		browser.sendRequest("PUT /bucket/old?retention&"+signature, formatRetention("COMPLIANCE", laterDate)).expectStatus("400 InvalidRequest")
+	})
 }

@@ -73,6 +73,7 @@ type Server struct {
 func StartServer(t testing.TB) *Server {
 	s := &Server{Key: GenerateKey(t)}
 	server := httptest.NewTLSServer(s)
+	server.Config.SetKeepAlivesEnabled(false) // An idle connection would stop the virtual clock of its client.
 	t.Cleanup(server.Close)
 	s.Issuer = webidentity.Issuer{URL: server.URL, Audiences: []string{Audience}, CACertificatePath: filepath.Join(t.TempDir(), "ca.pem")}
 	require.NoError(t, os.WriteFile(s.CACertificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
