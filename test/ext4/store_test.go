@@ -1,4 +1,6 @@
-package disk_test
+// Package ext4 tests a disk.Store on real filesystems. These tests have timeouts in real time, so they
+// cannot be in package disk, whose tests run with a low priority.
+package ext4
 
 import (
 	"errors"
