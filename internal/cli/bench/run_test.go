@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"skerry/internal/testutil/virtualtime"
 )
 
 // newTestOptions starts an endpoint per handler. The run is limited by its
@@ -50,18 +52,21 @@ func runWithoutWrongAnswers(t *testing.T, options Options, progress io.Writer) *
 }
 
 func TestEveryWorkloadPassesOnCorrectServer(t *testing.T) {
+	checkRun := func(t *testing.T, options Options) {
+		options.KeyCount = 230
+		report := runWithoutWrongAnswers(t, options, io.Discard)
+		assert.Empty(t, report.Errors)
+		assert.Positive(t, report.Total.All.Rate)
+		assert.Equal(t, report.Total.All.Count, report.Total.All.Completed)
+	}
 	for _, name := range ListWorkloadNames() {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			options := newTestOptions(t, name, newMockServer(noDefect))
 			if name == "assume-role" {
-				options = newRoleOptions(t, "s3:GetObject")
+				virtualtime.Test(t, func(t *testing.T) { checkRun(t, newRoleOptions(t, "s3:GetObject")) })
+				return
 			}
-			options.KeyCount = 230
-			report := runWithoutWrongAnswers(t, options, io.Discard)
-			assert.Empty(t, report.Errors)
-			assert.Positive(t, report.Total.All.Rate)
-			assert.Equal(t, report.Total.All.Count, report.Total.All.Completed)
+			t.Parallel()
+			checkRun(t, newTestOptions(t, name, newMockServer(noDefect)))
 		})
 	}
 }
