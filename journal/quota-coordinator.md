@@ -20,3 +20,12 @@ measurements, and gets 503 after 1.5 s. In the first draft the waiters raced for
 The limit of waiting writes rose from 128 to 512 per gateway, since measurements are now 0.1 s apart and were 0.5 s.
 
 In `TestGatewaysShareOneQuota`, four gateways fill a quota to within 1%. The cost of exact measurements on hard disks has not been measured.
+
+## Rules for faults
+
+- After a server has paused or stopped being responsive, each reserved upload of over 128 KiB is checked again before its commit. So is one of over 5 s while the coordinator is unreachable.
+  Such an upload that began before its bucket had a quota is admitted only at its end.
+- A server that starts while a set has no quorum, or has missed a new quota, takes over the quotas and reservations of its peers. Each server also copies them to its disks every second (6 s on hard disks), in case all restart.
+  Where those copies differ, the newest quotas and the highest usage apply until the set is back.
+- Each disk of a move's source remembers up to 8 MiB of the keys that clients delete or overwrite meanwhile, about 40,000. Further ones keep counting until the move reaches them.
+- DeleteBucket starts to delete the parts of the bucket's open uploads. So does a write that does not fit, at most every 30 s, for the parts that a lifecycle rule or a crash has left.

@@ -34,3 +34,15 @@ Pacing works because clients have a bounded number of connections: in the second
 That case is not measured: runs with 18,000 and 40,000 requests in flight exhausted the generator's descriptors.
 
 With one server paused for 4 s and 7,000/s sent to the other three, none of 63,000 requests failed; the slowest took 393 ms.
+
+## Later limits
+
+These protect one access key from another, and are too detailed for the [manual](../docs/s3-api.md#admission-control).
+
+- A lone key may use all of a buffer pool but an eighth, which is reserved for keys that hold little. A running copy keeps its buffers.
+- XML bodies over 128 KiB and responses over 384 KiB have a further pool, of a quarter of `memory.request_buffers`. If others wait for it, a response of a key above its share loses its connection after 5 s plus 1 s per MiB.
+- If a key's queue has not drained within its longest wait, it shrinks to a quarter, and the excess is refused at once.
+- DeleteObjects runs up to 128 keys of a set at once, or 32 with conditions or versions. They take up to half of the slots of small requests.
+- While goroutines wait more than 20 ms for a processor, fewer small requests execute, down to 32 for each processor. That keeps the server responsive to its peers.
+- Requests may occupy seven eighths of the connections, with a reserve for keys that have few. Once thirteen sixteenths wait for their clients, a further small request that does so for 1 s
+  loses its connection. Health checks and prompt clients therefore always find room.

@@ -50,3 +50,15 @@ and those that promise nothing on a read. They are removed before the authorizat
 The first version also ignored a copy source on any PUT without a copy form. A copy to an empty key would then have succeeded as CreateBucket, and a move could have deleted its source.
 
 `mc watch` got a signature error, although its key was valid. STS requests are signed for another service, and forms not in the header. These three are now refused before the authentication.
+
+## Inputs without an effect
+
+As in S3, only these are ignored:
+
+- `x-*` parameters other than `x-amz-*`, which count as headers, and headers that proxies or SDKs add to describe themselves;
+- headers of other operations that describe an object, a copy or a response: metadata, tags, ACLs, the storage class, directives, the governance bypass, the checksum's algorithm, type and mode, and a copy source outside a PUT;
+- on a GET or HEAD that does not use them, also ranges, checksums, object lock, `If-None-Match` and `If-Modified-Since`;
+- on GetObject and HeadObject, an invalid date, a `Range` that is not one valid range, and `If-Range` without `Range`;
+- `Pragma`, and beside `Pragma: no-cache` a `Cache-Control: no-cache` that is not signed;
+- metadata or tags in a copy whose directive is not `REPLACE`;
+- options of features that are always off: request payment, object ownership, restore status and annotations.
