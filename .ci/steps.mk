@@ -9,6 +9,8 @@ steps := $(real_time_steps) $(background_steps)
 core_count := $(shell nproc)
 # The packages that run each test in its own process. test/load would take 20 minutes with the race detector.
 virtual_time_packages := $(shell grep -rlF --include=main_test.go 'virtualtime.Main(m)' internal | sed -E 's|(.*)/.*|skerry/\1|')
+# Each takes 6 to 10 minutes on one core, so the step race starts them first.
+slowest_race_packages := ./internal/object/access ./internal/api/admin ./internal/maintenance/quota ./test/simulation
 # These have no type annotations yet.
 unchecked_python_files := $(addprefix ./test/clients/testdata/,boto3_operations.py deltalake_appends.py pyarrow_files.py) \
 	$(addprefix ./test/harddisk/,clusters.py disks.py disturbances.py features.py healing.py processes.py scenarios.py seek-model.py soak.py)
@@ -34,7 +36,8 @@ vet lint-go transfer mutations-by-tests build-static: build
 build-releases: build-static
 newest-haproxy: rollback
 race race-healing-processes: test build-race
-race-servers open-bug-scenarios: test
+race-servers: test
+open-bug-scenarios: race
 race-healing race-virtual-time: build-race
 slot-move-seeds: build-simulation
 seeds: slot-move-seeds
@@ -108,7 +111,7 @@ newest-haproxy: build
 # test/healing has its own steps, and test/events would take several minutes. The other omitted packages of test/ run their servers as processes without the race detector.
 race: build
 	export SKERRY_TEST_BINARY=$$BUILD_DIRECTORY/skerry
-	packages=$$(go list ./test/... ./... | grep -vE '^skerry/test/(clients|cluster|compatibility|events|faults|healing|load|operations)$$' |
+	packages=$$(go list $(slowest_race_packages) ./test/... ./... | grep -vE '^skerry/test/(clients|cluster|compatibility|events|faults|healing|load|operations)$$' |
 		grep -vxF $(addprefix -e ,$(virtual_time_packages)))
 	go test -race -timeout 40m -p $(race_package_count) $$packages
 
