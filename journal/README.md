@@ -183,6 +183,7 @@ To learn the design, start with [majority locks](locks-not-consensus.md), [the r
 - [Flaky in-process tests](flaky-tests.md). Virtual time does not fix the order of goroutines.
 - [Flaky tests of real processes](flaky-process-tests.md). Failures on an overloaded host.
 - [Flaky test of pre-written segments](flaky-prewrite-test.md). The test was wrong, not the product.
+- [Tests that depend on getting a processor](starved-tests.md). The tests of the S3 API moved to virtual time.
 
 ## Checks and reviews
 
