@@ -326,6 +326,8 @@ To learn the design, start with [majority locks](locks-not-consensus.md), [the r
 - [A late write was compared with the clocks of another group](bugs/late-write-across-groups.md)
 - [A slow CreateBucket with object lock was too late for itself](bugs/creation-with-lock-was-late-for-itself.md)
 - [The simulation's checker timed out on a correct history](bugs/checker-search-of-long-writes.md)
+- [A seed had two traces on a loaded machine](bugs/simulation-start-in-real-time.md)
+- [Other results of the simulation depended on the machine's load](bugs/simulation-limits-in-real-time.md)
 - [An assumed freeze was taken for a wrong clock of the client](bugs/freeze-taken-for-clock-lead.md)
 - [An idle disk did not notice that its drive was gone](bugs/idle-removed-drive.md)
 - [An interrupted automatic format was never resumed](bugs/interrupted-format.md)

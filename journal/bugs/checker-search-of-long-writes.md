@@ -9,4 +9,6 @@ Status: current.
 **What did not help.** Keeping only the first and the last read of each ETag left the search above 80 s, so we removed that again.
 
 **Fix.** If a unique ETag was seen, its write follows every operation that left another ETag and ended before that read began. The checker now starts the write's interval there. The whole seed takes 10 s, with the same trace.
-A shorter interval only removes orders, so the checker accepts no history that it refused before. Its timeout is unchanged.
+A shorter interval only removes orders, so the checker accepts no history that it refused before. [A count of steps](simulation-limits-in-real-time.md) has since replaced its timeout.
+
+**Tests.** `TestCheckerOrdersALongWriteWithoutAnExponentialSearch` fails without the fix. `TestCheckerClassifiesHistoriesWithALongWrite` has wrong histories that must still be refused.

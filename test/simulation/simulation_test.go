@@ -47,7 +47,7 @@ func checkSeed(t *testing.T, seed uint64) {
 	stopRuntime := seedRuntime(plan)
 	virtualtime.Test(t, func(t *testing.T) {
 		events.startTime = time.Now()
-		events.logEvent("scenario %+v", *plan)
+		events.logEvent("scenario %s", formatFields(*plan, plan.moves, plan.versions, plan.locks, plan.packs))
 		runScenario(startCluster(t, plan, random, events), operations)
 		// This value depends on the number of all earlier scheduling decisions.
 		events.logEvent("end random=%x", rand.Uint64())
@@ -102,7 +102,7 @@ func runScenario(c *cluster, operations *history) {
 		verifier.prepareLock()
 	}
 	if c.plan.moves != nil {
-		c.logEvent("moves %+v", *c.plan.moves)
+		c.logEvent("moves %s", formatFields(*c.plan.moves, c.plan.moves.schedule))
 		verifier.prepareMoves()
 	}
 	faults := &injector{cluster: c, load: load, faults: make([]hostFaults, len(c.hosts))}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 )
@@ -33,6 +34,15 @@ func (t *trace) Write(line []byte) (int, error) {
 }
 
 func (t *trace) logEvent(format string, arguments ...any) { fmt.Fprintf(t, format+"\n", arguments...) }
+
+// formatFields formats a struct without the addresses in pointerFields, which vary between runs and would change the trace hash.
+func formatFields(value any, pointerFields ...any) string {
+	text := fmt.Sprintf("%+v", value)
+	for _, pointer := range pointerFields {
+		text = strings.ReplaceAll(text, fmt.Sprintf(":%p", pointer), ":set")
+	}
+	return text
+}
 
 func (t *trace) newLogger(server int) *slog.Logger {
 	omitTime := func(_ []string, attribute slog.Attr) slog.Attr {
