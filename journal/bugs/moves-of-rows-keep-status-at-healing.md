@@ -18,6 +18,10 @@ and the import succeeds on the other `W`. In the last third of the debugging out
 So `healing` is the right answer, and the mover should wait for busy disks.
 
 Seed 6000097 at `ec7a581d` failed the same way without any move, as one of 180 seeds with object lock. It had the same limit of 2 missed writes, and about 150 requests a second throughout the 2 minutes.
-So a steady load may suffice: more than 2 writes between two polls are marked without their last disk, and that peer then counts as lagging. The product's limit is 32,768. I have not confirmed this guess either.
+So a steady load may suffice: more than 2 writes between two polls are marked without their last disk, and that peer then counts as lagging. The product's limit is 32,768.
+
+Three of 400 new seeds with versions failed so too, all with that limit. Counters in a replay of seed 3001246 at `84e4dc36` confirm the cause. In its last minute, disks saw 4,700 marks that omitted a slower peer,
+but copied only 22 revisions, refused none as busy, and confirmed all 264 queries. A peer counted as lagging 964 times only because the list of 2 had dropped the writes that a query would have named.
+So without moves the status is merely too cautious, and only with a list that is far shorter than the 256 writes of one query. I left the test's limit and its check as they are.
 
 Any change of the code gives a seed another schedule, so CI runs no seeds with both versions and slot moves until this is fixed. It does run those of machine moves, and the mutations of both.
