@@ -133,3 +133,27 @@ One suspicion remains: `CollectGarbage` treats the shards of a key whose extent 
 
 **A test that had lost its mutation.** With the deeper read queue, `TestAbandonedReadsDoNotDelayTheRecovery` passed without cancellation, and CI reported `load-cancellation` as missed. It now sends five times the abandoned reads
 under the same limit. The recovery's p99 is then 45 to 53 ms, and 455 to 543 ms without cancellation, in five runs each.
+
+## A fifth review
+
+A model that wrote none of these commits read each one by itself: `6740d9ef`, and those after `11e8f062` that change a test, a checker or CI. None makes a test weaker.
+
+| Commit | Change | Why it is as strict |
+|---|---|---|
+| `6740d9ef` | The simulation's checker starts a seen write later. | A shorter interval only removes orders, and the limits for late writes still use the real times. It removes no legal one: an ETag that is written once cannot be seen, replaced and seen again. |
+| `419a8f77` | The checkers are limited by steps instead of real time. | The limit refuses further steps, so it cannot accept a history. An undecided one is still a violation. |
+| `5f5892ca` | A seed has 600 s of CPU time and an hour of real time, instead of 600 s of real time. | The limits of the product are in virtual time, and unchanged. A hang still fails. The simulation no longer clears pools or weak pointers, which only seeds above 4 GiB did. |
+| `d000fe07` | The trace omits addresses. | Only two lines lose them, and `verify` still compares all else. |
+| `740e7721` | The tests of `api/s3api` run in virtual time, on an in-memory network. | Without whitespace, the diff changes no assertion about the product. All 13 mutations that these tests detect are still detected. They now use neither TCP nor several processors; `test/clients` and `test/faults` use both. |
+| `7f1489c2` | Two tests of `cli/bench` run in virtual time. | The same assertions |
+| `59ec8d46` | The fixture restarts the healer with its replica. | The server does the same. |
+| `1df26faa`, `a3a2098c` | The tests on ext4 move to `test/ext4`, and CI has another order. | The same tests and steps run, and the race step lists the same packages. |
+| `7b004bee` | A new test | It confirms the fourth review's suspicion about `CollectGarbage`, which this commit fixes. |
+
+The gaps of the second review are still closed: its tests of `ErrNotFinalized` and of unsupported disks exist, and both of its scenarios pass with their controls and the real binaries.
+The model also returned to two rows of the fourth review:
+
+| Test | Now |
+|---|---|
+| `TestPackedMediumObjects` | The target of 1.3 seeks applies only up to 2 MiB. Since `05f050d3`, objects of 4 MiB have a limit of 1.8. One run measured 1.58, and 5.46 before packing. |
+| `TestPacksAndVersionsUnderFaults` | Not restored. On an overloaded host without faults, `skerry heal compact` and the requests before it took 22 to 32 s, too near the harness's minute for a command. `cmd/skerry` tests the command line without faults, and it succeeded in all runs of [the upgrade check](final-upgrade-check.md). |
