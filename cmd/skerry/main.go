@@ -25,7 +25,7 @@ type commandLine struct {
 	Peers   peersCommand   `cmd:"" group:"Inspect:" help:"Show round trips and queues between servers."`
 	Uploads uploadsCommand `cmd:"" group:"Inspect:" help:"Show the space held by open multipart uploads."`
 
-	Bucket  bucketCommand  `cmd:"" group:"Maintain:" help:"Show the usage of buckets, or set a quota."`
+	Bucket  bucketCommand  `cmd:"" group:"Maintain:" help:"Show the usage of buckets, set a quota, or restore earlier versions."`
 	CanStop canStopCommand `cmd:"" group:"Maintain:" help:"Check whether servers can be stopped safely."`
 	Cluster clusterCommand `cmd:"" group:"Maintain:" help:"Add or remove servers, or wait until their data has moved."`
 	Drain   drainCommand   `cmd:"" group:"Maintain:" help:"Withdraw a server from load balancers and wait for its transfers."`
