@@ -2,7 +2,7 @@
 
 Status: current. **No physical disk was measured.**
 
-Most earlier figures of these loads were single runs, of builds between commits. These are all of commit 11e8f062, with default settings and new seeds, on otherwise idle virtual machines with 32 AMD EPYC vCPUs.
+Most earlier figures of these loads were single runs, of builds between commits. These are all of commit 11e8f062, with default settings and new seeds, on virtual machines with 32 AMD EPYC vCPUs that ran nothing else, but shared their hosts.
 MinIO is RELEASE.2025-01-20, without peer TLS or encryption. Every run is listed, in its order.
 
 ## Large transfers
@@ -62,6 +62,20 @@ These repeat [the earlier single runs](upload-seeks.md#the-pipeline-beside-300-u
 - **`copy`:** a disk transfers only 46 MB/s alone and 25 beside the pipeline, so about 70 and 87% of its busy time are seeks and flushes.
 - **`completion`** [rewrites the whole upload](upload-seeks.md#copies-and-completions), because its parts no longer have enough reachable shards.
 
+## What must keep holding
+
+`test/harddisk/run --duration 30 bulk burst`. No operation of the pipeline failed, and no answer was wrong.
+
+| Measure | Each run | Limit | |
+|---|--:|--:|---|
+| `bulk`: worst p99, ms | 72; 70; 62 | 90 | Met |
+| `burst`: worst p99, ms | 166; **565**; 164 | 165 | **Met in 1 of 3** |
+| The second key's successful GETs/s, of 8,064 | 1,327; 1,030; 1,318 | | |
+| The emulator's timers that were over 1 ms late, % | 0.25; 3.5; 0.34 | | |
+
+The burst's first three seconds have 120 to 290 ms, and the others 125 to 165. In the second run, the p99 rose from 131 to 1,556 ms in the twelfth second, and stayed above 330 ms until 3 s after the burst.
+The pipeline then retried 14 requests after `SlowDown`. The late timers suggest that the host withheld CPU time: the vCPUs waited for 150 to 256 s in each run, against 2 to 32 s on the other two machines. We have no such count for each second.
+
 ## One host on tmpfs
 
 `KEYS=10000 DURATION=5s scripts/bench-one-host.sh DIRECTORY SYSTEM '4KiB|64MiB'`, with the two systems in turn. No request failed, and no answer was wrong.
@@ -76,3 +90,15 @@ These repeat [the earlier single runs](upload-seeks.md#the-pipeline-beside-300-u
 The last four columns are medians. **Skerry has 0.84 and 0.87 times MinIO's rate at 64 MiB,** because it needs [more CPU time for each byte](large-transfer-cpu.md).
 The small objects are 18 to 20% slower than [at commit 2e58759](second-format-results.md#one-host), whereas MinIO's rates are within 5% of those of that time.
 That commit did not run here, and had longer runs and more keys, so this is not a measured regression.
+
+## A versioned bucket
+
+`FEATURES=versioning DURATION=8s scripts/bench-one-host.sh DIRECTORY skerry '^pipeline'` alternated with the default. No request failed, and no answer was wrong.
+
+| 1,000 clients in a closed loop | Unversioned | Versioned | Ratio | Target |
+|---|--:|--:|--:|--:|
+| Requests/s | 51,555; 47,604; 49,690 | 38,227; 21,631; 36,623 | | |
+| Server CPU of a request, µs | 515; 525; 527 | 723; 916; 752 | 1.40; 1.74; 1.43 | 1.3, **missed** |
+
+During the second pair, the vCPUs waited for their host for 135 s, against 1 and 8 s in the others. We made no profile. A versioned overwrite also stores the previous version as [a row](versions.md).
+The p99 in the fault was measured [at full size](final-main-job.md), and not on this host.

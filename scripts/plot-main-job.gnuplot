@@ -12,8 +12,8 @@ set yrange [0:*]
 set border 3
 set tics nomirror
 set grid ytics
-set key below reverse Left samplen 1
-set offsets 0, 3, 0, 0
+set key above maxrows 1 reverse Left samplen 1 width -6
+set offsets 0, 3, 10, 0
 
 array titles[3] = ["Peak load", "Twice the peak load", "Three times the peak load"]
 array colors[3] = ["#0072b2", "#e69f00", "#cc79a7"]
