@@ -190,6 +190,7 @@ To learn the design, start with [majority locks](locks-not-consensus.md), [the r
 - [Independent promise check](promise-check.md). Recorded histories against each guarantee.
 - [A model-run check of the catch-up, the upgrade and the caches](check-of-catch-up-and-caches.md). No loss, and one bug in the upgrade.
 - [A model-run check of object lock, packs and events](check-of-locks-packs-and-events.md). No loss of objects, and one lost event.
+- [A model-run check of the promises, on 16 and 48 processes](final-promise-check.md). No loss and no wrong answer with all features in use.
 - [Upgrades with the real binaries of each release](final-upgrade-check.md). Old data stays whole through versioning and packing.
 - [Adding and retiring servers on separate machines](resize-separate-machines.md). Growth and retirement under power losses.
 - [Operator and user trial](operator-trial.md). A fresh clone, operated from the manual alone.
