@@ -8,3 +8,5 @@ Status: current. **No physical disk was measured.**
 2. How does the same commit compare with 8726206 on [48 machines](waits-on-48-machines.md), in the fault, at three times the peak load and at saturation?
 
 One host cannot answer them: it cannot hold the 16 indexes, and has neither the round trips nor the 47 peers.
+
+A third question arose from the second: in the closed loop, about half of the servers had no clients, and the rate was below that of 8726206 in two pairs of three. Does it return if the generators ignore `X-Skerry-Overloaded`?
