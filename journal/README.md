@@ -199,7 +199,7 @@ To learn the design, start with [majority locks](locks-not-consensus.md), [the r
 
 ## Measurements
 
-- [The main job: the final measurement](final-main-job.md). Alternating runs against commit 8726206.
+- [The main job: the final measurement](final-main-job.md). Where the time goes at full size and on 48 machines, in runs that alternate with commit 8726206.
 - [Large transfers and other loads: the final measurement](final-transfers.md). Alternating runs against MinIO, and the obstacle to each missed target.
 - [The main job at full size](full-size-run.md). Where the time goes with 50 million records on each disk.
 - [What 48 machines wait for](waits-on-48-machines.md). Why the cluster saturates with idle cores.
