@@ -72,9 +72,14 @@ These repeat [the earlier single runs](upload-seeks.md#the-pipeline-beside-300-u
 | `burst`: worst p99, ms | 166; **565**; 164 | 165 | **Met in 1 of 3** |
 | The second key's successful GETs/s, of 8,064 | 1,327; 1,030; 1,318 | | |
 | The emulator's timers that were over 1 ms late, % | 0.25; 3.5; 0.34 | | |
+| `burst` alone, on a fourth machine: worst p99, ms | 152; 180; 137 | 165 | **Met in 2 of 3** |
+| Its late timers, % | 0.26; 0.37; 0.23 | | |
 
-The burst's first three seconds have 120 to 290 ms, and the others 125 to 165. In the second run, the p99 rose from 131 to 1,556 ms in the twelfth second, and stayed above 330 ms until 3 s after the burst.
-The pipeline then retried 14 requests after `SlowDown`. The late timers suggest that the host withheld CPU time: the vCPUs waited for 150 to 256 s in each run, against 2 to 32 s on the other two machines. We have no such count for each second.
+**`burst` is at its limit, and exceeded it in three of the six runs.** Its second and third seconds are the obstacle, with 166 to 352 ms, while most of the later ones have 125 to 165.
+An [earlier single run](full-size-run.md) had 145 ms, which is within this range. We added the last three runs to see whether the outlier recurs, and it did not.
+
+In that outlier, the p99 rose from 131 to 1,556 ms in the twelfth second, and stayed above 330 ms until 3 s after the burst.
+The pipeline then retried 14 requests after `SlowDown`. The late timers suggest that the host withheld CPU time: the vCPUs waited for 150 to 256 s in each run, against 2 to 32 s on the other machines. We have no such count for each second.
 
 ## One host on tmpfs
 

@@ -12,10 +12,10 @@ set yrange [0:*]
 set border 3
 set tics nomirror
 set grid ytics
-set key above maxrows 1 reverse Left samplen 1 width -6
+set key above maxrows 1 reverse Left samplen 1
 set offsets 0, 3, 10, 0
 
-array titles[3] = ["Peak load", "Twice the peak load", "Three times the peak load"]
+array titles[3] = ["Peak load", "Twice that", "Three times that"]
 array colors[3] = ["#0072b2", "#e69f00", "#cc79a7"]
 plot for [load_factor = 1:3] "docs/images/main-job.csv" skip 1 using 2:($1 == load_factor ? $3 : NaN) \
   with points pointtype 3 + 2 * load_factor linecolor rgb colors[load_factor] title titles[load_factor]
