@@ -1,7 +1,6 @@
 package s3api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -138,7 +137,7 @@ func (r *request) serve(hostBucket string) error {
 	}
 	r.hasUnconfirmedKey = op.isRead()
 	err = op.serve(r)
-	return cmp.Or(r.confirmAccessKey(), err) // An error such as NoSuchKey also describes the bucket.
+	return r.confirmAccessKey(err) // An error such as NoSuchKey also describes the bucket.
 }
 
 func (r *request) authenticate(hostBucket string) (err error) {

@@ -20,7 +20,7 @@ type response struct {
 	isHead  bool
 	held    *reservation
 	// confirmer must agree before any result is sent.
-	confirmer interface{ confirmAccessKey() error }
+	confirmer interface{ confirmAccessKey(result error) error }
 
 	headerValues []string    // backs the header's value slices
 	vary         string      // sent with any status
@@ -63,7 +63,7 @@ func (w *response) writeHeader(status int) {
 
 // writeEmpty sends status without a body if err is nil. It returns err.
 func (w *response) writeEmpty(status int, err error) error {
-	err = cmp.Or(w.confirmer.confirmAccessKey(), err)
+	err = w.confirmer.confirmAccessKey(err)
 	if err == nil {
 		w.writeHeader(status)
 	}
@@ -85,7 +85,7 @@ func (w *response) writeEncodedXML(status int, encoded []byte) error {
 // for the first of them, so an earlier failure still gets an error response.
 func (w *response) Write(p []byte) (n int, err error) {
 	if w.observation.Status == 0 {
-		if err := w.confirmer.confirmAccessKey(); err != nil {
+		if err := w.confirmer.confirmAccessKey(nil); err != nil {
 			return 0, err
 		}
 		w.writeHeader(w.bodyStatus)

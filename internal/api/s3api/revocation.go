@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 
 	"skerry/internal/api/sigv4"
 	"skerry/internal/base/clock"
+	"skerry/internal/kv/record"
 	"skerry/internal/object/access"
 )
 
@@ -37,14 +39,17 @@ func (r *request) hasStartedAfter(expiry time.Time) bool {
 	return !expiry.IsZero() && r.options.Keys.HasExpired(expiry.Add(time.Since(r.started)))
 }
 
-// confirmAccessKey renews the authorization of a read once, before its response starts.
-func (r *request) confirmAccessKey() error {
+// confirmAccessKey renews the authorization of a read once, before its response starts. It returns result if that succeeds.
+func (r *request) confirmAccessKey(result error) error {
 	if !r.hasUnconfirmedKey {
-		return nil
+		return result
 	}
 	r.hasUnconfirmedKey = false
+	if errors.Is(result, record.ErrUnavailable) && r.ctx.Err() == nil {
+		return result // An outage reveals nothing about the bucket, and the renewal would wait for its end once more.
+	}
 	_, err := r.RenewAuthorization(r.ctx)
-	return err
+	return cmp.Or(err, result)
 }
 
 // watchAccessKey cancels the request once its key is revoked or has expired, or a bucket policy has ended its permission. It must

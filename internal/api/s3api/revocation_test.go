@@ -97,3 +97,17 @@ func TestRulesOfARevokedKeyAreNotAnnounced(t *testing.T) {
 		require.Eventually(t, func() bool { return !isAnnounced() }, waitTimeout, pollInterval)
 	})
 }
+
+func TestReadWaitsForAnOutageOnlyOnce(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t, s3api.Options{})
+		f.putObject("key", "data")
+		f.sendRequest("GET /bucket/key", "").expectStatus("200")
+		for set := range f.cluster.Topology.Sets {
+			f.cluster.DetachSet(set)
+		}
+		started := time.Now()
+		f.sendRequest("GET /bucket/key", "").expectStatus("503 ServiceUnavailable")
+		require.Less(t, time.Since(started), 5*time.Second)
+	})
+}
