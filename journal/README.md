@@ -218,6 +218,8 @@ To learn the design, start with [majority locks](locks-not-consensus.md), [the r
 ## Bugs
 
 - [A backup deleted a renamed object of the next run](bugs/backup-deleted-object-of-next-run.md)
+- [A read waited for an outage twice](bugs/read-waited-for-outage-twice.md)
+- [With high parity, a deletion after the start of versioning left no version](bugs/high-parity-recovered-outdated-deletion.md)
 - [`heal compact` skipped an object with an unreadable extent map](bugs/erasure-skipped-unreadable-extent-map.md)
 - [A test fixture left the healer with an old repair queue](bugs/fixture-left-healer-with-old-queue.md)
 - [A bad sector or read-only flash made a change of `flash` fail for ever](bugs/flash-change-with-damage.md)

@@ -40,6 +40,9 @@ const (
 	ImportRow      Method = 35
 )
 
+// FenceVersioning makes a disk refuse the writes under a bucket's earlier versioning states.
+const FenceVersioning Method = 45
+
 // Several WriteRecord requests to one disk, and several Forward requests to one holder.
 const (
 	WriteRecordBundle Method = 29

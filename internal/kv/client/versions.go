@@ -8,9 +8,13 @@ import (
 	"slices"
 	"time"
 
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/cluster/transport"
 	"skerry/internal/format/recordname"
 	"skerry/internal/format/revisioned"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
@@ -18,6 +22,28 @@ import (
 )
 
 var errResultLost = errors.New("the write has applied, but the record no longer has its version ID")
+
+// FenceVersioning follows the write of versioning to a scope of set, and returns once no write under an earlier state can apply there.
+func (c *Client) FenceVersioning(ctx context.Context, setIndex int, scope string, versioning protocol.Versioning) error {
+	set := c.sets.Get(setIndex)
+	requiredCount := protocol.ComputeVersioningQuorum(set.Geometry)
+	if requiredCount == set.WriteQuorum() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
+	defer cancel()
+	request := versioning.Append(wire.AppendString(nil, scope))
+	replies, err := set.Gather(ctx, quorum.GatherPlan{
+		Class: transport.Small, Method: rpc.FenceVersioning, Targets: set.AllPositions(),
+		BuildRequest: func(int) []byte { return request },
+		IsSufficient: func(replies *quorum.Replies) bool { return replies.Accepted.Count() >= requiredCount },
+	})
+	defer replies.Release()
+	if replies.Accepted.Count() < requiredCount {
+		return fmt.Errorf("%w: a change of versioning needs diskCount=%d of set=%d, because of its high parity: %v", record.ErrUnavailable, requiredCount, setIndex, err)
+	}
+	return nil
+}
 
 // storeResult follows a write that has applied, and sets its Result.
 func storeResult(write *record.Write, reply *forward.Reply) error {

@@ -1,6 +1,9 @@
 package protocol
 
-import "skerry/internal/base/wire"
+import (
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/topology"
+)
 
 // VersioningMode says what a write does with the version that it replaces. The values are part of the stored format.
 type VersioningMode uint8
@@ -30,10 +33,16 @@ func (v Versioning) KeepsVersions() bool { return v.Mode >= VersioningEnabled }
 
 // IsOutdatedBy reports whether a write that was made under v must be refused by whoever knows other.
 //
-// A change of the mode ends once W disks of every set have it. A write that begins later and was made under an
-// earlier state then reaches at most m disks, so it is neither acknowledged nor chosen by a recovery.
+// A change of the mode ends once ComputeVersioningQuorum disks of every set have it. A write that begins later and
+// was made under an earlier state is then neither acknowledged nor chosen by a recovery.
 func (v Versioning) IsOutdatedBy(other Versioning) bool {
 	return v.Epoch < other.Epoch && (v.Mode != VersioningOff || other.Mode != VersioningOff)
+}
+
+// ComputeVersioningQuorum returns the number of disks that must refuse a write, so that more than m of
+// every lock quorum lack it. That is W, unless the parity exceeds a quarter of the set.
+func ComputeVersioningQuorum(geometry topology.Geometry) int {
+	return max(geometry.WriteQuorum(), geometry.DiskCount-geometry.LockQuorum()+geometry.ParityCount+1)
 }
 
 // SelectNewer returns whichever of v and other has the higher epoch.

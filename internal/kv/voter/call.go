@@ -33,6 +33,7 @@ func ListHandlers() map[rpc.Method]func(*Voter, Call, []byte) error {
 		rpc.ScanRecords:    (*Voter).handleScan,
 		rpc.RepairRecord:   (*Voter).handleRepair,
 
+		rpc.FenceVersioning:    (*Voter).handleFenceVersioning,
 		rpc.ScanFromMemory:     forbidSeeks((*Voter).handleScan),
 		rpc.GrantFromMemory:    forbidSeeks((*Voter).handleGrant),
 		rpc.ValidateFromMemory: forbidSeeks((*Voter).handleValidate),

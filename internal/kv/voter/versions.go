@@ -58,6 +58,18 @@ func (v *Voter) AdoptVersioningStates(encoded []byte) error {
 	return nil
 }
 
+// handleFenceVersioning adopts a state that W disks have stored. A later incarnation adopts it from them.
+func (v *Voter) handleFenceVersioning(c Call, body []byte) error {
+	if _, err := v.getTableForAnySender(wire.NewDecoder(body), false); err != nil {
+		return err
+	}
+	if err := v.AdoptVersioningStates(body); err != nil {
+		return errcode.Malformed
+	}
+	c.Reply(nil, nil)
+	return nil
+}
+
 // storeRows stores the rows of commit, which then makes them durable. The caller holds the head's shard of the lock table.
 func (v *Voter) storeRows(commit *message.WriteRequest, rows []message.Row) error {
 	if len(rows) == 0 {

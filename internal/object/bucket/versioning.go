@@ -91,7 +91,14 @@ func (c *Catalog) settleVersioning(ctx context.Context, name string, bucket *cod
 		if current, err := c.readBucket(ctx, name); err != nil || current.Revision != bucket.Revision {
 			return cmp.Or(err, recordio.ErrConflict)
 		}
-		if err := c.writeScopes(ctx, name, layout.ListServingSets(), *bucket); err != nil {
+		sets := layout.ListServingSets()
+		if err := c.writeScopes(ctx, name, sets, *bucket); err != nil {
+			return err
+		}
+		fenceSet := func(index int) error {
+			return c.records.FenceVersioning(ctx, sets[index], name, bucket.GetVersioning())
+		}
+		if err := cmp.Or(recordio.RunConcurrently(len(sets), fenceSet)...); err != nil {
 			return err
 		}
 	}

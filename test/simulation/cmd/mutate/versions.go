@@ -25,6 +25,10 @@ var versionMutations = []mutation{
 		replacement: "return e.LocateVersion(id)", test: "kv/record:TestVersionWhoseRemovalRowIsInFlightDoesNotBecomeCurrent",
 	},
 	{
+		name: "versioning-with-high-parity", directory: "kv/client", function: "FenceVersioning",
+		replacement: "return nil", test: "kv:TestHighParitySetEnablesVersioningOnlyIfNoRecoveryCanChooseAnOutdatedWrite",
+	},
+	{
 		name: "rows-of-recoveries", directory: "kv/holder", function: "adoptRevision",
 		original: "found.state, found.base", replacement: "found.state, nil", violations: anyWrongHistory + "|redundancy", schedule: "interruptedRows",
 	},
