@@ -1,6 +1,7 @@
 # The main job: the final measurement
 
 Status: current. It compares commit 11e8f062 with the released 8726206. **No physical disk was measured. No answer was wrong, and no request to 11e8f062 failed.**
+The later fixes of erasures, refused writes, reads without a quorum and changes of versioning were not measured.
 
 ## Questions for separate machines
 
@@ -95,6 +96,25 @@ In that window the median machine computed on 1.2 of its 8 cores (90%: 1.6), of 
 **The versioned bucket** is that of run 2, whose versioning was enabled after its three windows. The median worst p99 was 143 ms before and after, and the p99 of a new key's PUT rose from 122 to 139 ms.
 The servers used 9.2, 8.6 and 9.2 cores before, and 8.7, 8.6 and 8.8 after. At this rate, most of that does not depend on the requests: a saturated host needs [1.4 to 1.7 times the CPU time](final-transfers.md), which misses the target.
 The seeded objects have one version each, and the others had two minutes to accumulate theirs.
+
+### With flash and 150 million records
+
+The [last such run](flash-body-cache.md#the-run) had a regression, whose [fix](starved-server.md#what-failed) had not run at this size. One run of 11e8f062 followed run 3 on its machines, without 8726206:
+`--scale 3 --memory-ratio 0.3333 --flash DIRECTORY --zipf-exponents 1.1 --load-factors 2,3 --repeats 3 extents`. Flash was XFS in a sparse file on the virtual disk, and the body cache was on tmpfs. About 20% of the small GETs missed it.
+
+| Each window | Limit | Target | Worst p99 in ms, at the rebuild's MB/s | | With the regression, on other machines |
+|---|--:|--:|--:|---|--:|
+| Twice the load | 89 at 57, without a cache | 90 at 55 | 115 at 68; 150 at 75; 130 at 62 | **Missed** | 133 at 69; 104 at 79; 137 at 68 |
+| Three times the load | 87 at 62 | 110 at 50 | 166 at 36; 162 at 45; 162 at 45 | **Missed** | 211 at 37; 287 at 22 |
+
+| Mean disk, third windows, % of the time | Small reads | Extents | Commits | Idle |
+|---|--:|--:|--:|--:|
+| Twice the load | 50 | 33 | 1 | 16 |
+| Three times the load | 68 | 25 | 1 | 7 |
+| Slowest 1% of the ranges at three times, ms of 194 | 139 | 37 | 3 | 16 |
+
+At three times the load the disks are busy with small reads, and ranges are the slowest operation. Before the regression, that load had 145 ms at 50 MB/s and 128 at 57, so the fix is not shown to restore all of it.
+At twice the load the machines add much of the tail: HEAD and LIST, which need no hard disk, had a p99 of up to 54, 88 and 123 ms, and other tenants took at least 3.5 cores of the two worst machines. A restart of all servers took 1.2 s.
 
 ## 48 machines
 

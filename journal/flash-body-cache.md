@@ -77,7 +77,7 @@ At 3x the median machine computed on 1.9 of its 8 cores (90%: 2.3), of which the
 - At 3x the disks are busy, with 890 small reads a second in the set. The 272 missed bodies need about a third of them. **The rest are ranges:** of 233 a second, one in eight lies on the paused or the rebuilt disk, and takes 11 seeks.
   Their offsets are uniform in 256 GB, so no cache helps.
 - In run B, servers declared themselves overloaded 29 times in 6 minutes, against twice in run A's windows. At 3x the set then made 1,060 and 1,169 small reads a second, against 944 and 890.
-  Two or three disks idled for 17 to 43% of the time, while the others were saturated. Ranges that avoid an overloaded server by decoding are the probable cause. No run isolates it. 26b5ff51 restricts both the decoding and the declarations, and was not run on these machines.
+  Two or three disks idled for 17 to 43% of the time, while the others were saturated. Ranges that avoid an overloaded server by decoding are the probable cause. No run isolates it. 26b5ff51 restricts both the decoding and the declarations, and a [later run](final-main-job.md#with-flash-and-150-million-records) has it.
 
 ### One idle host
 

@@ -57,7 +57,7 @@ I took that for "harmless", but the model has no noisy neighbours, and its disks
 
 On 16 shared machines with 150 million records and flash, at three times the peak, servers then shed 29 times in 6 minutes instead of once, at round trips of 7 to 18 ms. Ranges were decoded around them, and the other disks saturated:
 211 and 287 ms at 37 and 22 MB/s, against 145 and 128 ms at 50 and 57. A change of the scheduler also lay between those runs. 26b5ff51 restores a higher limit, and ignores a responsive server's delay while the disks are busy.
-That run was not repeated with it.
+A [later run](final-main-job.md#with-flash-and-150-million-records) on other machines had 162 to 166 ms at 36 to 45 MB/s.
 
 ## What stands in the way
 
