@@ -25,22 +25,22 @@ After each step, the script compared every body, header and tag, a range of each
 
 ## Results
 
-Commit `45caef9e` is the last change of the product. Each row is one run at each commit named.
+Commit `68eceac5` is the last change of the product. Each row is one run at each commit named.
 
 | Release | Procedure | Servers | At commit | Requests during the restarts | Differences or failed requests |
 |---|---|--:|---|--:|--:|
-| `586ee3e` | One stop | 8 | `11e8f062`, `45caef9e` | | 0 |
-| `0e13b4f` | One stop | 8 | `11e8f062`, `45caef9e` | | 0 |
-| `071869f` | One stop | 8 | `11e8f062`, `45caef9e` | | 0 |
+| `586ee3e` | One stop | 8 | `11e8f062`, `45caef9e`, `68eceac5` | | 0 |
+| `0e13b4f` | One stop | 8 | `11e8f062`, `45caef9e`, `68eceac5` | | 0 |
+| `071869f` | One stop | 8 | `11e8f062`, `45caef9e`, `68eceac5` | | 0 |
 | `586ee3e` | Rolling | 8 | `11e8f062` | 1,746 | 0 |
 | `0e13b4f` | Rolling | 8 | `11e8f062` | 5,575 | 0 |
 | `071869f` | Rolling | 8 | `11e8f062` | 4,507 | 0 |
 | `8726206` | Rolling | 4; 16 | `11e8f062` | 4,520; 12,206 | 0 |
-| `8726206` | Rolling | 8 | `45caef9e` | 6,509 | 0 |
+| `8726206` | Rolling | 8 | `45caef9e`; `68eceac5` | 6,509; 7,627 | 0 |
 
 Two earlier runs with `586ee3e` reported differences in the listings. That release printed milliseconds, and later ones print whole seconds, as the changelog says. The runs in the table compare its times in seconds.
 
-These existing tests ran once with the product of `45caef9e` and the real binaries:
+These existing tests ran once with the product of `45caef9e` and the real binaries. They were not repeated after the last two fixes.
 
 | Tests | Result |
 |---|---|

@@ -157,3 +157,10 @@ The model also returned to two rows of the fourth review:
 |---|---|
 | `TestPackedMediumObjects` | The target of 1.3 seeks applies only up to 2 MiB. Since `05f050d3`, objects of 4 MiB have a limit of 1.8. One run measured 1.58, and 5.46 before packing. |
 | `TestPacksAndVersionsUnderFaults` | Not restored. On an overloaded host without faults, `skerry heal compact` and the requests before it took 22 to 32 s, too near the harness's minute for a command. `cmd/skerry` tests the command line without faults, and it succeeded in all runs of [the upgrade check](final-upgrade-check.md). |
+
+It then read the code and the tests of the last two fixes. Both only add tests, and each new test passed in 40 of 40 runs.
+
+| Commit | Verdict |
+|---|---|
+| `d9161dd9` | Correct. Only a read that has already failed as unavailable skips the renewal of its authorization, so a revoked key can get 503 instead of 403, but no content. |
+| `68eceac5` | Correct for existing sets. If `n - Q + m + 1` disks refuse a write, more than `m` of every lock quorum lack it, which is the test of `RecoverRevision`. A restarted disk adopts the state before it joins. With a parity of at most a quarter, nothing is sent. The test checks the wait and the disks' state, and does not reproduce the lost version. [The gap for a set that is added later](bugs/high-parity-recovered-outdated-deletion.md) is real by reading: `openScope` sends no fence, and a disk without the scope accepts tombstones. No test covers it. |
