@@ -71,6 +71,29 @@ Two runs on 4 servers at 11e8f062 also found nothing:
 - 130 single requests had the documented status: copies and parts from a denied source, version IDs and presigned URLs under a Deny, anonymous changes of settings,
   damaged tokens, sessions on the admin API, and the manual's policies against overwrites and long retentions.
 
+## Repetition after the last two fixes
+
+The check was repeated at f1ebfd32, after the fixes of [a deletion with high parity](bugs/high-parity-recovered-outdated-deletion.md) and [a read that waited twice](bugs/read-waited-for-outage-twice.md).
+There was **no lost data and no wrong answer**. Both runs ended `healthy`, and passed the reads after the final power loss. The first run's final checks shared the cores with the second run's faults.
+These counts are not part of the sums above.
+
+| Servers × disks | Seed | Faults | Requests of the checker | Of `checkhistory` | Of `pipeline` | Versions in packs, of those of that size |
+|---|--:|--:|--:|--:|--:|--:|
+| 16 × 2 | 6 | 14 in 170 s | 103,605 | 33,687 | 92,969, versioned | 3,120 of 3,187 |
+| 48 × 1 | 7 | 9 in 150 s | 50,036 | 12,446 | 24,578, versioned | 2,090 of 2,309 |
+
+- All 14,347 writes that needed an event had one. Of 17 creations that applied without an answer, **one had no event**: a copy of 53,645 bytes with seed 6, whose gateway was killed during the request,
+  with three other servers, and lost its disks. That fits a [known issue](../docs/known-issues.md#events), but it was not confirmed that one of the three owned the lane.
+- With seed 6, `heal compact` ran through the replacement of disks, and ended with the error "deleted content may remain; repeat the command once the cluster is healthy". It was not repeated.
+
+A separate program checked high parity, without other load. Release 586ee3e created 8 servers with parity 3, which were migrated to f1ebfd32 and finalized. Each round wrote 24 keys to a new bucket,
+and enabled versioning while 1 to 3 servers were paused. It then resumed them, or in every third round killed and restarted them, repeated a failed change, and deleted or overwrote every key.
+
+- In 15 rounds, the change got 200 with one paused server (4 times), and 503 with two or three (11 times), as the fix intends. Its repetition succeeded within 1 s.
+  All 240 deletions and 120 overwrites kept the null version. The program was not run against a commit before the fix.
+- **An earlier attempt ended in its seventh round**, before it had read any version back. After two paused servers had resumed, the change still failed after 30 attempts in about 6 s, the last with 503 "set is unavailable".
+  The load average was about 100. The program deleted the servers' logs, so the cause is unknown. The run of 15 rounds paused the same servers, with a retry timeout of 30 s, and did not reproduce it.
+
 ## Planted errors
 
 One run on 4 servers changed what the checker received: a flipped bit, an omitted version, an omitted part, a successful removal of a locked version, a success against a policy,
@@ -101,6 +124,6 @@ So this run shows correct answers under overload, and nothing about availability
 ## Not covered
 
 - Separate machines, real hard disks, TLS, and more than about 1,500 requests/s.
-- Full disks, bad sectors, a majority of wrong clocks, upgrades, the rotation of secrets and `bucket restore`.
+- Full disks, bad sectors, a majority of wrong clocks, upgrades under load, the rotation of secrets and `bucket restore`.
 - A session that reaches its own duration of at least 15 minutes, withdrawn signing keys, and conditions on addresses.
 - Full packs of 96 MiB, a full body cache, and alerts that fire: no fault lasted long enough, although eight rules became pending.
