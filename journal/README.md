@@ -218,6 +218,7 @@ To learn the design, start with [majority locks](locks-not-consensus.md), [the r
 ## Bugs
 
 - [A backup deleted a renamed object of the next run](bugs/backup-deleted-object-of-next-run.md)
+- [A deletion in an added set left no version](bugs/deletion-in-added-set-left-no-version.md)
 - [A read waited for an outage twice](bugs/read-waited-for-outage-twice.md)
 - [With high parity, a deletion after the start of versioning left no version](bugs/high-parity-recovered-outdated-deletion.md)
 - [`heal compact` skipped an object with an unreadable extent map](bugs/erasure-skipped-unreadable-extent-map.md)

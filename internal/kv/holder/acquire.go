@@ -95,7 +95,7 @@ func (k *keyState) acquireLockFor(batch []*operation) (*heldLock, error) {
 	if err != nil {
 		return nil, wrapUnavailable(fmt.Errorf("lock key=%q: %w", k.key.Name, err))
 	}
-	held.versioning = versioning
+	held.versioning = versioning.SelectNewer(held.versioning)
 	if previous != nil && !held.isUndecided() && !held.needsRewrite && held.latest.Revision == previous.Revision {
 		k.setCurrent(held, previous)
 	}

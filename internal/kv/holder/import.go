@@ -58,6 +58,7 @@ type export struct {
 	round          quorum.Round
 	request        message.ExportRequest
 	hasClosedScope bool
+	versioning     protocol.Versioning
 }
 
 func (e *export) AppendRequest(b []byte, _, _ int) (head, tail []byte) {
@@ -65,9 +66,9 @@ func (e *export) AppendRequest(b []byte, _, _ int) (head, tail []byte) {
 }
 
 func (e *export) ReadReply(position int, d *wire.Decoder) {
-	if isScopeOpen := d.Bool(); !isScopeOpen {
-		e.hasClosedScope = true
-	}
+	scope := message.ReadExportedScope(d)
+	e.hasClosedScope = e.hasClosedScope || !scope.IsOpen
+	e.versioning = e.versioning.SelectNewer(scope.Versioning)
 	e.revisionReports.ReadReply(position, d)
 }
 
@@ -94,6 +95,8 @@ func (a *acquisition) importRevision(held *heldLock, local finding) (finding, er
 	result := e.round.Run(source, plan, e)
 	defer e.candidates.ReleaseShards()
 	held.dataSet = source.Index
+	// An added set may have no scope yet. Its disks would then accept the tombstone of a deletion that ignores versioning.
+	held.versioning = e.versioning
 	held.absenceToken = protocol.ComputeAbsenceToken(a.layout, source.Index, result.PurgeEpoch)
 	held.importedAt = a.layout.Sets[source.Index].ImportedAt
 	found, err := e.conclude(k.holder, result, held.absenceToken)

@@ -13,6 +13,6 @@
 //   - rpc.ScanRecords takes a ScanRequest and returns what ScanMerger.Add reads.
 //   - rpc.RepairRecord is one-way and takes a key that the disk should repair.
 //   - rpc.GrantPartition takes a PartitionRequest.
-//   - rpc.ExportRecord takes an ExportRequest, and returns whether the scope is open and then what rpc.GrantLock does.
+//   - rpc.ExportRecord takes an ExportRequest, and returns the result of AppendExportedScope and then what rpc.GrantLock does.
 //   - rpc.ScanBatch takes a quorum.Batch of rpc.ScanRecords requests.
 package message

@@ -32,8 +32,7 @@ func (v *Voter) handleExport(c Call, body []byte) error {
 		if name := (record.Key{Name: request.Key}).Scope(); name != "" {
 			scope = v.scopes.get(name)
 		}
-		prefix := wire.AppendBool(nil, scope.IsOpen)
-		prefix = wire.AppendUvarint(prefix, scope.MinToken)
+		prefix := wire.AppendUvarint(message.AppendExportedScope(nil, scope), scope.MinToken)
 		return v.encodeRevisions(c.Request.Context(), prefix, []string{request.Key}, [][]revisioned.Record{records}, request.Detail, disk.Client)
 	})
 	return nil

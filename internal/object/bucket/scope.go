@@ -120,13 +120,13 @@ func (c *Catalog) readScopeOrBucket(ctx context.Context, name string, set int) (
 	if err != nil || scope.State == codec.BucketActive {
 		return scope, err
 	}
-	return c.readBucket(ctx, name)
+	return c.readAndRememberBucket(ctx, name)
 }
 
 // FindBucketInAnySet checks that a bucket exists, from its main record or, if that
 // is unavailable, from an open scope.
 func (c *Catalog) FindBucketInAnySet(ctx context.Context, name string) (codec.BucketIdentity, error) {
-	bucket, err := c.readBucket(ctx, name)
+	bucket, err := c.readAndRememberBucket(ctx, name)
 	if !errors.Is(err, record.ErrUnavailable) {
 		return bucket.BucketIdentity, err
 	}

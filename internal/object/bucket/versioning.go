@@ -188,6 +188,15 @@ func (c *Catalog) rememberVersioning(name string, read protocol.Versioning) prot
 	return versioning
 }
 
+// readAndRememberBucket is readBucket before a deletion. In a set without a scope, no disk would refuse one that lacks its marker.
+func (c *Catalog) readAndRememberBucket(ctx context.Context, name string) (codec.BucketRecord, error) {
+	bucket, err := c.readBucket(ctx, name)
+	if err == nil && bucket.GetVersioning().KeepsVersions() {
+		c.rememberVersioning(name, bucket.GetVersioning())
+	}
+	return bucket, err
+}
+
 // findFirstObject returns at most one record of the bucket's objects. It first turns into tombstones the heads that only await that.
 func (c *Catalog) findFirstObject(ctx context.Context, name string, isStrict bool) ([]record.ScanEntry, error) {
 	request := record.ScanRequest{Prefix: recordname.FormatObject(name, ""), Limit: 1, Strict: isStrict}

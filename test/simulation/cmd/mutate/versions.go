@@ -29,6 +29,10 @@ var versionMutations = []mutation{
 		replacement: "return nil", test: "kv:TestHighParitySetEnablesVersioningOnlyIfNoRecoveryCanChooseAnOutdatedWrite",
 	},
 	{
+		name: "versioning-of-imports", directory: "kv/holder", function: "importRevision",
+		original: "held.versioning = e.versioning", replacement: "", test: "kv:TestDeletionInAnAddedSetAddsAMarker",
+	},
+	{
 		name: "rows-of-recoveries", directory: "kv/holder", function: "adoptRevision",
 		original: "found.state, found.base", replacement: "found.state, nil", violations: anyWrongHistory + "|redundancy", schedule: "interruptedRows",
 	},
