@@ -11,6 +11,7 @@ import (
 
 	"skerry/internal/cluster/topology"
 	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/object"
 )
@@ -31,13 +32,20 @@ func deleteInAddedSet(t *testing.T, storesObject bool, deleteKey func(gateway *o
 			m.Nodes[id].Mover.Close()
 		}
 		m.WaitForStatus(func(status *health.ClusterStatus) bool { return len(status.Layout.JoiningServers) == 0 })
-		m.layout = m.Nodes[0].Layout.Current()
-		m.startMove(0, addedSet)
+		updateLayout := func(edit func(*topology.Topology) error) *topology.Topology {
+			layout, err := m.Nodes[0].LayoutRecord.Update(t.Context(), edit)
+			require.NoError(t, err)
+			for _, node := range m.Nodes {
+				node.Layout.Install(layout)
+			}
+			return layout
+		}
+		slot, _ := record.FindSlot(m.layout, m.key.Name)
+		move := updateLayout(func(draft *topology.Topology) error { return draft.StartMove(0, addedSet, []topology.Slot{slot}) }).Moves[0]
 		if !storesObject {
-			move := m.layout.Moves[0]
 			highestToken, err := m.Nodes[0].Replicas.FenceMove(t.Context(), &move, move.Number)
 			require.NoError(t, err)
-			m.publishLayout(func(draft *topology.Topology) error {
+			updateLayout(func(draft *topology.Topology) error {
 				return draft.CompleteMove(move.Number, highestToken+1, time.Now())
 			})
 		}
