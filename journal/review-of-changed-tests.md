@@ -164,3 +164,30 @@ It then read the code and the tests of the last two fixes. Both only add tests, 
 |---|---|
 | `d9161dd9` | Correct. Only a read that has already failed as unavailable skips the renewal of its authorization, so a revoked key can get 503 instead of 403, but no content. |
 | `68eceac5` | Correct for existing sets. If `n - Q + m + 1` disks refuse a write, more than `m` of every lock quorum lack it, which is the test of `RecoverRevision`. A restarted disk adopts the state before it joins. With a parity of at most a quarter, nothing is sent. The test checks the wait and the disks' state, and does not reproduce the lost version. [The gap for a set that is added later](bugs/high-parity-recovered-outdated-deletion.md) is real by reading: `openScope` sends no fence, and a disk without the scope accepts tombstones. No test covers it. |
+
+## A sixth review
+
+Another model that wrote none of the code read `dbf3d9f7`, the fix of [a deletion in an added set](bugs/deletion-in-added-set-left-no-version.md), and `73dd0bbd`, and searched for similar paths.
+Neither commit makes a test weaker: the second only makes the new test's move end, with the same assertions. The new test passed in 10 of 10 runs.
+
+**The fix left one sequence that loses an object.** A test in virtual time reproduced it at `73dd0bbd` in 10 of 10 runs, and never without step 3:
+
+1. A bucket's first PutBucketVersioning stalls in its second step, after `settleVersioning` has listed the sets and before it writes their scopes. A gateway learns `VersioningPreparing`.
+2. Meanwhile a set joins, and a slot starts to move to it.
+3. A conditional deletion of a key in that slot is refused. Its holder keeps the write lock, with the state that the source has exported.
+4. The change returns without a scope in the added set. The gateway's next deletion uses that lock, and destroys the null version.
+
+With a new lock for each write under `VersioningPreparing` of a key that is not yet imported, the test passed in 10 of 10 runs.
+
+The other paths were right. The tests ran once each, and are not in the repository.
+
+| Path | Evidence |
+|---|---|
+| PUT, a copy onto its source, a conditional deletion and an expiry, as the first write of an added server in an added set | Each kept the null version. Both new versions had the default retention. |
+| A change of tags and the removal of the null version, likewise | Neither added a version. |
+| The removal of a locked current or noncurrent version that is still in the source | Refused |
+| A deletion in a recreated bucket, by a gateway that knows the state of its predecessor | It obeyed the new bucket's state, with and without versioning. |
+| DeleteObjects of an absent key in a set without a scope, while the set of the main record has no quorum | It failed as unavailable. `FindBucketInAnySet` does not remember the state from another set's scope, so a fast failure of that read could omit the marker of an absent key. |
+| Completions of uploads, and speculative writes | By reading: a completion is a live write, which opens the scope first. No write to a moving slot is speculative. |
+| Retiring sets, and event rules | By reading: a retiring set gets every change of a scope, and `ReadAccess` never takes rules from a set without an open one. |
+| The reply of `ExportRecord` beside `8726206` | By reading: without versioning it has the same bytes in both directions. Versioning needs a finalized cluster, and that release stores zero in the bits of the mode. |
