@@ -14,6 +14,10 @@ With many buckets the window lasts until the mover reaches each of them. I found
 |---|---|
 | The gateway opens the scope before a deletion in a moving slot | It may have an older layout than the holder |
 | The holder refuses a deletion unless its own disk has the scope | Deletions would fail while that disk is out of service |
-| The source's disks add the state to their export of the key | Chosen. `V` replies include every finished change, and a later change writes the added set's scope. It costs no round, and no byte in an unversioned bucket |
+| The source's disks add the state to their export of the key | Chosen. `V` replies include every finished change, and a change that begins later writes the added set's scope. It costs no round, and no byte in an unversioned bucket |
 
 After the move, only a deletion of an absent key can meet a set without a scope. It lost nothing, but added no marker. Such a deletion already reads the bucket, and now uses the state that it finds there.
+
+An independent, model-run review then found a second way. The first change of a bucket lists its sets, and stalls while a set joins and a move starts. A refused deletion leaves a lock whose export said `VersioningPreparing`.
+The change ends without the added set, and the next deletion reuses that lock. So a write under that state now takes a new lock while its key is not imported (`TestDeletionAddsAMarkerAfterAChangeThatMissedAnAddedSet`).
+Every other outdated state writes a live revision, which needs the scope.

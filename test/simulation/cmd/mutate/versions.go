@@ -33,6 +33,10 @@ var versionMutations = []mutation{
 		original: "held.versioning = e.versioning", replacement: "", test: "kv:TestDeletionInAnAddedSetAddsAMarker",
 	},
 	{
+		name: "new-lock-for-imports-while-preparing", directory: "kv/holder", function: "needsNewLock",
+		original: "held.dataSet != op.Key.Set", replacement: "false", test: "kv:TestDeletionAddsAMarkerAfterAChangeThatMissedAnAddedSet",
+	},
+	{
 		name: "rows-of-recoveries", directory: "kv/holder", function: "adoptRevision",
 		original: "found.state, found.base", replacement: "found.state, nil", violations: anyWrongHistory + "|redundancy", schedule: "interruptedRows",
 	},
