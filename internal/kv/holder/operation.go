@@ -110,8 +110,9 @@ func (op *operation) needsNewLock(held *heldLock) bool {
 	case op.dependsOnVersioning() && held.versioning.IsOutdatedBy(op.Write.Versioning):
 		// The token of a later lock is above that of every speculative write that enough disks can have accepted.
 		return true
-	case op.dependsOnVersioning() && op.Write.Versioning.Mode == protocol.VersioningPreparing && held.dataSet != op.Key.Set:
+	case op.isDeletion() && op.Write.Versioning.Mode == protocol.VersioningPreparing && held.dataSet != op.Key.Set:
 		// A change of versioning may have ended since the export, without a scope in this set.
+		// A live revision needs that scope, and the exact ticket of a write with extents would never match a new lock.
 		return true
 	}
 	// Further disks may have returned since a recovery could not decide.
