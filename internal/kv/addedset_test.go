@@ -1,6 +1,7 @@
 package kv_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -131,5 +132,22 @@ func TestDeletionAddsAMarkerAfterAChangeThatMissedAnAddedSet(t *testing.T) {
 		require.NoError(t, catalog.SetVersioning(node.Records.BeginRequest(t.Context()), moveBucket, protocol.VersioningEnabled))
 		require.NoError(t, gateway.Objects.DeleteObject(t.Context(), moveBucket, key, object.Condition{}))
 		m.requireMarkerAbove("null")
+	})
+}
+
+func TestUploadOfAMovingKeyCommitsAfterAnInterruptedChange(t *testing.T) {
+	runSlotMove(t, func(t *testing.T, m *slotMove) {
+		node := m.Nodes[0]
+		m.putObject(node, m.getObjectKey())
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		catalog := bucket.NewCatalog(bucket.Options{
+			Layout: node.Layout, LayoutRecord: hookedLayoutRecord{node.LayoutRecord, cancel}, Records: node.Records, Gate: node.Gate, Logger: slog.Default(),
+		})
+		require.Error(t, catalog.SetVersioning(ctx, moveBucket, protocol.VersioningEnabled))
+		m.moveToAddedSet(false)
+		body := object.Body{Reader: bytes.NewReader(make([]byte, 2<<20)), Size: 2 << 20}
+		_, err := m.Nodes[1].Objects.PutObject(t.Context(), object.PutRequest{Bucket: moveBucket, Key: m.getObjectKey(), Body: body})
+		require.NoError(t, err)
 	})
 }

@@ -19,5 +19,6 @@ With many buckets the window lasts until the mover reaches each of them. I found
 After the move, only a deletion of an absent key can meet a set without a scope. It lost nothing, but added no marker. Such a deletion already reads the bucket, and now uses the state that it finds there.
 
 An independent, model-run review then found a second way. The first change of a bucket lists its sets, and stalls while a set joins and a move starts. A refused deletion leaves a lock whose export said `VersioningPreparing`.
-The change ends without the added set, and the next deletion reuses that lock. So a write under that state now takes a new lock while its key is not imported (`TestDeletionAddsAMarkerAfterAChangeThatMissedAnAddedSet`).
-Every other outdated state writes a live revision, which needs the scope.
+The change ends without the added set, and the next deletion reuses that lock. So a deletion under that state now takes a new lock while its key is not imported (`TestDeletionAddsAMarkerAfterAChangeThatMissedAnAddedSet`).
+Every other write has a live revision, which needs the scope. The first attempt took a new lock for all writes, so the ticket of an upload with extents never matched
+(`TestUploadOfAMovingKeyCommitsAfterAnInterruptedChange`). By reading, a late deletion in that state still gets 503, which a retry overcomes.
