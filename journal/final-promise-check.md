@@ -71,7 +71,7 @@ Two runs on 4 servers at 11e8f062 also found nothing:
 - 130 single requests had the documented status: copies and parts from a denied source, version IDs and presigned URLs under a Deny, anonymous changes of settings,
   damaged tokens, sessions on the admin API, and the manual's policies against overwrites and long retentions.
 
-## Repetition after the last two fixes
+## Repetition after two later fixes
 
 The check was repeated at f1ebfd32, after the fixes of [a deletion with high parity](bugs/high-parity-recovered-outdated-deletion.md) and [a read that waited twice](bugs/read-waited-for-outage-twice.md).
 There was **no lost data and no wrong answer**. Both runs ended `healthy`, and passed the reads after the final power loss. The first run's final checks shared the cores with the second run's faults.
@@ -93,6 +93,23 @@ and enabled versioning while 1 to 3 servers were paused. It then resumed them, o
   All 240 deletions and 120 overwrites kept the null version. The program was not run against a commit before the fix.
 - **An earlier attempt ended in its seventh round**, before it had read any version back. After two paused servers had resumed, the change still failed after 30 attempts in about 6 s, the last with 503 "set is unavailable".
   The load average was about 100. The program deleted the servers' logs, so the cause is unknown. The run of 15 rounds paused the same servers, with a retry timeout of 30 s, and did not reproduce it.
+
+## Repetition after the last fix
+
+The check was repeated at f7a7665f, after the three commits for [a deletion in an added set](bugs/deletion-in-added-set-left-no-version.md). There was **no lost data and no wrong answer**.
+Both runs ended `healthy`, and passed the reads after the final power loss. They had 14 cores, which the first run's final checks shared with the second run's start and first faults.
+Neither run added a set, so they show only that the fix broke nothing else; [the review](review-of-changed-tests.md#a-sixth-review) covers added sets. These counts are not part of the sums above.
+
+| Servers × disks | Seed | Faults | Requests of the checker | Of `checkhistory` | Of `pipeline` | Versions in packs, of those of that size |
+|---|--:|--:|--:|--:|--:|--:|
+| 16 × 2 | 10 | 12 in 120 s | 76,521 | 23,350 | 67,041, versioned | 2,677 of 2,759 |
+| 48 × 1 | 11 | 8 in 120 s | 52,326 | 12,102 | 20,136, versioned | 2,211 of 2,381 |
+
+- All 12,593 writes that needed an event had one. Of 8 creations that applied without an answer, **one had no event**: a copy of 64,153 bytes with seed 10. As with seed 6, its gateway was killed
+  during the request, with three other servers, and lost its disks. The owner of the lane was again not determined.
+- With seed 10, `heal compact` again ran through faults and ended with "deleted content may remain". It was not repeated.
+- 946 operations of `pipeline` failed with seed 10, whose faults removed a set's quorum three times. None failed with seed 11.
+- Seed 10 was first started at 938958ab, and stopped during its first fault, without a result, because f7a7665f had replaced that commit.
 
 ## Planted errors
 
