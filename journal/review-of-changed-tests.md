@@ -182,7 +182,7 @@ The model proposed the fix and read both of its commits, so that review is not i
 | Commit | Verdict |
 |---|---|
 | `938958ab` | It takes a new lock for each write under `VersioningPreparing` of a key that is not yet imported. The reproducer is now a test, and passed in 10 of 10 runs. The restructured `TestDeletionInAnAddedSetAddsAMarker` has the same cases and assertions. **The proposal was too broad:** the exact ticket of a PUT with extents never matched a new lock. After an interrupted PutBucketVersioning, a PUT of 2 MiB to a moving key failed as unavailable after 11 s. |
-| `f7a7665f` | It limits the rule to deletions. That PUT then succeeded in 5 of 5 runs, but its test is not in the repository. By reading, a [late](../docs/protocol.md#late-writes) deletion of such a key in that state still gets 503, and a retry that is not late succeeds. |
+| `f7a7665f` | It limits the rule to deletions. That PUT then succeeded in 5 of 5 runs. `df59f868` adds the same sequence as a test, which passed in 3 of 3. By reading, a [late](../docs/protocol.md#late-writes) deletion of such a key in that state still gets 503, and a retry that is not late succeeds. |
 
 The other paths were right. The tests ran once each, and are not in the repository.
 
