@@ -192,6 +192,7 @@ To learn the design, start with [majority locks](locks-not-consensus.md), [the r
 - [A model-run check of object lock, packs and events](check-of-locks-packs-and-events.md). No loss of objects, and one lost event.
 - [A model-run check of the promises, on 16 and 48 processes](final-promise-check.md). No loss and no wrong answer with all features in use.
 - [Upgrades with the real binaries of each release](final-upgrade-check.md). Old data stays whole through versioning and packing.
+- [All scenarios, and 3,000 new seeds](final-scenarios-and-seeds.md). They found two losses in versioning and a doubled timeout, which are fixed.
 - [Adding and retiring servers on separate machines](resize-separate-machines.md). Growth and retirement under power losses.
 - [Operator and user trial](operator-trial.md). A fresh clone, operated from the manual alone.
 - [The earlier forms of loosened tests](loosened-tests.md). Each stricter form was run again.
